@@ -126,7 +126,7 @@ func (s *standIn) report() originapi.Report {
 	return report
 }
 
-// attach looks a tag up with the patience of a node's resolver.
+// attach looks a tag up with the timeout of a node's resolver.
 func (s *standIn) attach() error {
 	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
 	defer cancel()

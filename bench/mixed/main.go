@@ -154,7 +154,7 @@ func (f *farm) storm(ctx context.Context, title string, slots int, imageOf func(
 }
 
 func (m image) guestOn(server host.Server, vm string, id int) guest.Config {
-	return guest.Config{ID: id, Image: m.Source, Patience: time.Minute,
+	return guest.Config{ID: id, Image: m.Source, Timeout: time.Minute,
 		Attach: func(ctx context.Context) (string, error) { return server.Attach(ctx, m.name, vm) }}
 }
 

@@ -42,8 +42,8 @@ func TestAGuestWaitsAsLongForTheOriginsAsForItsNode(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if got, want := line.Host.Node.ReadPatience, hypervisor.ReconnectSeconds*time.Second; got != want || swarm.DefaultPatience != want {
-		t.Errorf("the flag's default is %v and the swarm's %v; want %v", got, swarm.DefaultPatience, want)
+	if got, want := line.Host.Node.ReadPatience, hypervisor.ReconnectSeconds*time.Second; got != want || swarm.DefaultTimeout != want {
+		t.Errorf("the flag's default is %v and the swarm's %v; want %v", got, swarm.DefaultTimeout, want)
 	}
 }
 

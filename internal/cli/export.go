@@ -125,16 +125,16 @@ func (s afterUpload) Get(ctx context.Context, ref piece.Ref, need piece.Need) ([
 
 // awaitSafe returns once an image is safe, or has been removed.
 func awaitSafe(e *env, client *originapi.Client, name string) error {
-	const patience, period = 5 * time.Minute, time.Second
+	const timeout, period = 5 * time.Minute, time.Second
 	pending := func(l originapi.Listing) bool { return l.Name == name && l.Stage == catalog.Bootable && !l.Removed }
 	for waited := time.Duration(0); ; waited += period {
 		all, err := client.List(e.ctx)
 		if (err == nil || len(all.Images) > 0) && !slices.ContainsFunc(all.Images, pending) {
 			return nil
 		} else if waited == 0 {
-			e.log.Info("waiting for the image's upload", "image", name, "at_most", patience)
+			e.log.Info("waiting for the image's upload", "image", name, "at_most", timeout)
 		}
-		if waited >= patience || !retry.Sleep(e.ctx, period) {
+		if waited >= timeout || !retry.Sleep(e.ctx, period) {
 			return retry.Later(errors.Join(fmt.Errorf("the origins lack pieces of %s, which is not safe yet: let its publish end, or repeat that", name), err))
 		}
 	}

@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// leftoverPatience is for a guest that the command has told to end, and has not waited for.
-	leftoverPatience = 2 * time.Second
-	leftoverPoll     = 20 * time.Millisecond
+	// leftoverTimeout is for a guest that the command has told to end, and has not waited for.
+	leftoverTimeout = 2 * time.Second
+	leftoverPoll    = 20 * time.Millisecond
 	// quietLooks in a row at leftovers that all sleep show that none is a guest on its way to the disk.
 	quietLooks = 5
 )
@@ -50,7 +50,7 @@ type diskUsers struct {
 // await gives those that use the disk time to go, and those that are starting time to reach it. It returns the ones that stay.
 // A job that has used its disk and leaves nothing behind pays for one call to the node.
 func (u *diskUsers) await(ctx context.Context, descendants func() []process.ID) []leftover {
-	deadline := time.Now().Add(leftoverPatience)
+	deadline := time.Now().Add(leftoverTimeout)
 	for quiet := 0; ; quiet++ {
 		remaining := descendants()
 		if !u.look(ctx) {
@@ -71,7 +71,7 @@ func (u *diskUsers) await(ctx context.Context, descendants func() []process.ID) 
 		}
 		// A loop of brief clients may have none connected just now, or one that is exiting.
 		remaining = slices.DeleteFunc(remaining, process.ID.Dying)
-		if len(users) == 0 && len(remaining) > 0 && !u.hasOnlooker() && time.Since(u.active) < leftoverPatience/2 {
+		if len(users) == 0 && len(remaining) > 0 && !u.hasOnlooker() && time.Since(u.active) < leftoverTimeout/2 {
 			return []leftover{{remaining[0].PID, remaining[0].Name()}}
 		}
 		return users
@@ -80,7 +80,7 @@ func (u *diskUsers) await(ctx context.Context, descendants func() []process.ID) 
 
 // look reports whether the disk may still be the job's, which has neither kept nor lost it.
 func (u *diskUsers) look(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, leftoverPatience)
+	ctx, cancel := context.WithTimeout(ctx, leftoverTimeout)
 	defer cancel()
 	disk, err := u.node.Disk(ctx, u.disk.VM)
 	if err != nil {

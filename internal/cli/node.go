@@ -109,7 +109,7 @@ func (c *nodeCommand) Run(e *env) (err error) {
 	}
 	n, err := node.Start(node.Config{
 		Data: c.Data, Listen: c.Listen, Advertise: c.Advertise, Origins: c.Origins, Site: c.Site, Rack: c.Rack, Keys: ring, Ephemeral: silence,
-		CacheLimit: int64(c.CacheSize), Memory: budget, BackgroundRate: int64(c.BackgroundRate), Patience: c.ReadPatience, TTL: c.TTL,
+		CacheLimit: int64(c.CacheSize), Memory: budget, BackgroundRate: int64(c.BackgroundRate), Timeout: c.ReadPatience, TTL: c.TTL,
 		KeepAwake: c.KeepAwake, Controllers: controllers, SharedMemory: records.SharedMemory, LastWord: 500 * time.Millisecond,
 		OnVMs: processors.SetDisks, Sockets: systemd.Inherit(e.log), Version: version(), Log: e.log,
 	})

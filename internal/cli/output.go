@@ -21,8 +21,8 @@ import (
 	"swarmboot/internal/platform/vfs"
 )
 
-// flushPatience is how long a command that has ended waits for its log's reader.
-const flushPatience = 2 * time.Second
+// flushTimeout is how long a command that has ended waits for its log's reader.
+const flushTimeout = 2 * time.Second
 
 // stderr is the one way to standard error. Nothing that its reader does can stop a command.
 type stderr struct {

@@ -53,7 +53,7 @@ func (c *replayCommand) Run(e *env) error {
 	client.Close()
 
 	r := guest.Boot(e.ctx, guest.Config{
-		Image: image, Depth: c.Depth, Patience: c.Patience, PowerLoss: c.PowerLoss, StopIfWrong: true,
+		Image: image, Depth: c.Depth, Timeout: c.Patience, PowerLoss: c.PowerLoss, StopIfWrong: true,
 		Attach: func(context.Context) (string, error) { return c.URI, nil },
 	}, time.Now(), t)
 	result := struct {

@@ -276,13 +276,13 @@ func overRestart[Out any](ctx context.Context, e *env, waitEnds time.Time, call 
 	down := func(err error) bool { return errors.Is(err, nodeapi.NodeDown) && !errors.Is(err, nodeapi.ErrGaveUp) }
 	out, err := call()
 	if down(err) {
-		e.log.Info("waiting for the node", "at_most", nodeapi.Patience, "err", err)
+		e.log.Info("waiting for the node", "at_most", nodeapi.Timeout, "err", err)
 	}
-	for deadline := time.Now().Add(nodeapi.Patience); down(err) && time.Now().Before(deadline) && retry.Sleep(ctx, redialEvery); {
+	for deadline := time.Now().Add(nodeapi.Timeout); down(err) && time.Now().Before(deadline) && retry.Sleep(ctx, redialEvery); {
 		began := time.Now()
 		out, err = call()
 		if now := time.Now(); now.Sub(began) > time.Second && now.Before(waitEnds) {
-			deadline = now.Add(nodeapi.Patience)
+			deadline = now.Add(nodeapi.Timeout)
 		}
 	}
 	return out, err

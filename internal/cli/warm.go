@@ -103,7 +103,7 @@ func judgeWarming(result originapi.Warming) error {
 		return err
 	} else if result.GaveUp {
 		return retry.Later(fmt.Errorf("warming got no further for %.0f minutes; it was waiting for %s",
-			originapi.WarmPatience.Minutes(), cmp.Or(someOf(result.Pending), "hosts that keep coming and going")))
+			originapi.WarmTimeout.Minutes(), cmp.Or(someOf(result.Pending), "hosts that keep coming and going")))
 	} else if result.Done && result.Warm == 0 {
 		return retry.Later(errors.New("no host is up"))
 	}

@@ -19,8 +19,8 @@ import (
 const (
 	// Off is the address that turns the port off.
 	Off = "off"
-	// patience is how long a daemon may take to answer before it counts as stuck.
-	patience = 5 * time.Second
+	// timeout is how long a daemon may take to answer before it counts as stuck.
+	timeout = 5 * time.Second
 )
 
 // Daemon is what a port tells of.
@@ -70,7 +70,7 @@ func (d Daemon) routes() http.Handler {
 	if d.page != nil {
 		mux.Handle("GET /", d.page)
 	}
-	return http.TimeoutHandler(mux, patience, "the daemon is stuck\n")
+	return http.TimeoutHandler(mux, timeout, "the daemon is stuck\n")
 }
 
 func reply(w http.ResponseWriter, text string, err error) {

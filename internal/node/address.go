@@ -35,7 +35,7 @@ func (n *Node) advertised(listening *net.TCPAddr) (string, error) {
 		return "", err
 	}
 	last := records.OpenHint[string](vfs.OS, n.path("address.json"), n.log)
-	ip, sure := chooseAddress(usable, last.Get(), func(patience time.Duration) string { return leadingTo(n.config.Origins, patience) })
+	ip, sure := chooseAddress(usable, last.Get(), func(timeout time.Duration) string { return leadingTo(n.config.Origins, timeout) })
 	if !sure {
 		n.log.Warn("no route to an origin was found, so this host's address is a guess: set --advertise if it is wrong", "address", ip)
 	} else if ip != last.Get() {
@@ -64,7 +64,7 @@ func completeAddress(address, defaultPort string) (string, error) {
 
 // chooseAddress takes the machine's only address, or the one that leads to an origin, or the one that last did.
 // The node must start even while the origins' names do not resolve, so failing those it guesses the first.
-func chooseAddress(usable []string, last string, leading func(patience time.Duration) string) (ip string, sure bool) {
+func chooseAddress(usable []string, last string, leading func(timeout time.Duration) string) (ip string, sure bool) {
 	if len(usable) == 1 {
 		return usable[0], true
 	}
@@ -103,12 +103,12 @@ func ownAddresses() ([]string, error) {
 }
 
 // leadingTo returns this machine's address on the way to the first origin whose name resolves, or "".
-func leadingTo(origins []string, patience time.Duration) string {
+func leadingTo(origins []string, timeout time.Duration) string {
 	found := make(chan string, len(origins))
 	for _, origin := range origins {
 		go func() {
 			// Connecting a UDP socket asks the routing table, and sends nothing.
-			conn, err := net.DialTimeout("udp", origin, patience)
+			conn, err := net.DialTimeout("udp", origin, timeout)
 			if err != nil {
 				found <- ""
 				return

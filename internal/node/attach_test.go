@@ -163,7 +163,7 @@ func TestOnlyKnownImagesAttachWithoutAnOrigin(t *testing.T) {
 
 	f.stopOrigin()
 	f.publish("unseen", "", randomImage(2))
-	h.config.Patience = time.Second
+	h.config.Timeout = time.Second
 	h.restart()
 	f.expect(h.attach("second", "rc"), f.image)
 	if _, err := h.Attach(t.Context(), nodeapi.Attach{VM: "third", Image: "unseen"}); !retry.Worthwhile(err) {

@@ -15,13 +15,13 @@ import (
 	"swarmboot/internal/platform/retry"
 )
 
-// commitPatience is how long after its last read a commit that never ended still counts as the reader.
-const commitPatience = 5 * time.Second
+// commitTimeout is how long after its last read a commit that never ended still counts as the reader.
+const commitTimeout = 5 * time.Second
 
 // commitReads tells a commit's reads from a guest's. They are scattered, and neither read-ahead nor a profile should follow them.
 type commitReads struct{ until atomic.Pointer[time.Time] }
 
-func (c *commitReads) extend() { c.until.Store(new(time.Now().Add(commitPatience))) }
+func (c *commitReads) extend() { c.until.Store(new(time.Now().Add(commitTimeout))) }
 func (c *commitReads) end()    { c.until.Store(nil) }
 
 func (c *commitReads) reading() bool {

@@ -14,7 +14,7 @@ import (
 	"swarmboot/internal/platform/vfs"
 )
 
-const savePatience = time.Second
+const saveTimeout = time.Second
 
 // endingAs returns a copy of the VM that tells the origins why it went, if it is withdrawn.
 func (v *vm) endingAs(outcome originapi.Outcome) *vm {
@@ -82,7 +82,7 @@ func (d *detachedVMs) save() {
 	}()
 	select {
 	case <-saved:
-	case <-time.After(savePatience):
+	case <-time.After(saveTimeout):
 	}
 }
 

@@ -53,7 +53,7 @@ func TestLastFiguresAreSavedWhenADetachReturns(t *testing.T) {
 	h.attach("vm", "rc")
 	began := time.Now()
 	must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm"}))
-	waitedInVain := time.Since(began) >= savePatience
+	waitedInVain := time.Since(began) >= saveTimeout
 	if saved := openDetached(h.node.path("detached.json"), nil, h.node.log).list(); len(saved) != 1 && !waitedInVain {
 		t.Errorf("the file has %v", saved)
 	}

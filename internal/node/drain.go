@@ -18,9 +18,9 @@ import (
 const (
 	// echoTime is how long a drain waits for the origins to hear of it.
 	echoTime = 3 * time.Second
-	// drainPatience is how long a drain waits for the host's disk, and for commands that may be stuck on it.
-	drainPatience = 5 * time.Second
-	drainPoll     = 20 * time.Millisecond
+	// drainTimeout is how long a drain waits for the host's disk, and for commands that may be stuck on it.
+	drainTimeout = 5 * time.Second
+	drainPoll    = 20 * time.Millisecond
 )
 
 var (
@@ -86,7 +86,7 @@ func (n *Node) Drain(ctx context.Context, d nodeapi.Drain) (out nodeapi.Drained,
 		return out, err
 	}
 	defer end()
-	patient, cancel := context.WithTimeout(ctx, drainPatience)
+	patient, cancel := context.WithTimeout(ctx, drainTimeout)
 	defer cancel()
 	var unfinished []string
 	if d.Undo {

@@ -13,12 +13,12 @@ import (
 	"swarmboot/internal/platform/retry"
 )
 
-// leavePatience is how long a host waits for the farm to confirm that it has left. It outlasts an election.
-const leavePatience = 5 * time.Second
+// leaveTimeout is how long a host waits for the farm to confirm that it has left. It outlasts an election.
+const leaveTimeout = 5 * time.Second
 
 // leave takes a drained host with no guests out of the farm.
 func (n *Node) leave(ctx context.Context) (out nodeapi.Drained, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, leavePatience)
+	ctx, cancel := context.WithTimeout(ctx, leaveTimeout)
 	defer cancel()
 	if err := n.drain.lockWriting(ctx); err != nil { // which keeps an undo out
 		return out, retry.Later(errDrainUnwritten)
@@ -42,7 +42,7 @@ func (n *Node) leave(ctx context.Context) (out nodeapi.Drained, _ error) {
 
 // leaveUntilRestart spares the farm the wait for an ephemeral host that stops with no disk.
 func (n *Node) leaveUntilRestart(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, leavePatience)
+	ctx, cancel := context.WithTimeout(ctx, leaveTimeout)
 	defer cancel()
 	if err := n.origins.Leave(ctx, catalog.UntilRestart); err != nil {
 		n.log.Warn("the farm will forget this host only after its silence", "err", err)

@@ -14,7 +14,7 @@ import (
 // divideMemory starts the set of decoded pieces, and returns the settings of a cache that shares the budget with it.
 func (n *Node) divideMemory() cache.Config {
 	budget := n.config.Memory
-	n.memory = memory.NewKeeper(budget)
+	n.memory = memory.NewAllocator(budget)
 	n.decoded = resident.New(resident.Config{
 		Max: int64(budget), Limit: n.memory.Decoded, Slabs: &n.memory.Slabs, Affords: affordsDecoding,
 		Has:  func(name piece.Name) bool { return n.pieces.Has(name) },

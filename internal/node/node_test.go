@@ -79,8 +79,8 @@ func TestSlowNameServersDoNotChooseTheAddress(t *testing.T) {
 		{300 * time.Millisecond, "", own, true}, {10 * time.Second, "10.0.0.1", own, true},
 		{time.Hour, own, own, true}, {0, bridge, own, true}, {time.Hour, "", bridge, false},
 	} {
-		got, sure := chooseAddress([]string{bridge, own}, c.last, func(patience time.Duration) string {
-			if patience < c.lookup {
+		got, sure := chooseAddress([]string{bridge, own}, c.last, func(timeout time.Duration) string {
+			if timeout < c.lookup {
 				return ""
 			}
 			return own

@@ -29,11 +29,11 @@ const (
 
 // resolver turns names into images, and remembers what this host has done with them.
 type resolver struct {
-	origins  *originapi.Client
-	ledger   *catalog.Ledger
-	log      *slog.Logger
-	patience time.Duration               // the wait for an image that is not known
-	known    *records.Hint[[]knownImage] // the latest resolved first; one entry a name
+	origins *originapi.Client
+	ledger  *catalog.Ledger
+	log     *slog.Logger
+	timeout time.Duration               // the wait for an image that is not known
+	known   *records.Hint[[]knownImage] // the latest resolved first; one entry a name
 }
 
 // pinned refers to exactly one image.
@@ -118,13 +118,13 @@ func (r *resolver) ask(ctx context.Context, ref catalog.Ref, lookUp lookup, allo
 	hasty := func() bool {
 		return r.recalls(ref, min(allowed, usedName)) || r.origins.Away() && r.recalls(ref, allowed)
 	}
-	patience := r.patience
+	timeout := r.timeout
 	if hasty() {
-		patience = refreshTime
+		timeout = refreshTime
 	} else if r.recalls(ref, allowed) {
-		patience = min(patience, answerTime)
+		timeout = min(timeout, answerTime)
 	}
-	image, err := keepAsking(ctx, ref, lookUp, patience, hasty)
+	image, err := keepAsking(ctx, ref, lookUp, timeout, hasty)
 	switch {
 	case err == nil:
 	case ctx.Err() != nil:
@@ -139,7 +139,7 @@ func (r *resolver) ask(ctx context.Context, ref catalog.Ref, lookUp lookup, allo
 		image, err = r.origins.Recall(ref)
 		image.Plan = r.plan(image.Digest)
 	default:
-		err = retry.Later(fmt.Errorf("the origins gave no image for %s within %v: %w", ref.Name, patience, err))
+		err = retry.Later(fmt.Errorf("the origins gave no image for %s within %v: %w", ref.Name, timeout, err))
 	}
 	if err != nil {
 		return originapi.Image{}, err
@@ -148,9 +148,9 @@ func (r *resolver) ask(ctx context.Context, ref catalog.Ref, lookUp lookup, allo
 	return image, nil
 }
 
-// keepAsking repeats a lookup whose failure may pass, until patience runs out or the caller has had enough.
-func keepAsking(ctx context.Context, ref catalog.Ref, lookUp lookup, patience time.Duration, enough func() bool) (originapi.Image, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+// keepAsking repeats a lookup whose failure may pass, until timeout runs out or the caller has had enough.
+func keepAsking(ctx context.Context, ref catalog.Ref, lookUp lookup, timeout time.Duration, enough func() bool) (originapi.Image, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	image, err := lookUp(ctx, ref)
 	backoff := retry.Backoff{Pause: 50 * time.Millisecond, Max: 500 * time.Millisecond}

@@ -109,7 +109,7 @@ func (n *Node) readDirectly() error {
 	if err != nil {
 		return err
 	}
-	source, err := direct.Open(direct.Config{Origins: c.Origins, Keys: c.Keys, Role: c.standalone, Patience: c.Patience, Log: n.log})
+	source, err := direct.Open(direct.Config{Origins: c.Origins, Keys: c.Keys, Role: c.standalone, Timeout: c.Timeout, Log: n.log})
 	if err != nil {
 		return errors.Join(err, held.Close())
 	}

@@ -58,7 +58,7 @@ func (n *Node) awaitImage(ctx context.Context, w wantedDisk, limit time.Duration
 	defer unwatch()
 	// However short the wait, the origins get as long to answer as they would without it.
 	timeUp, absent := time.After(limit), watch.absent
-	giveUp := time.After(max(limit, n.resolver.patience))
+	giveUp := time.After(max(limit, n.resolver.timeout))
 	failure := fmt.Errorf("the wait for image %s is over, and no origin has answered", w.image)
 	for {
 		select {

@@ -17,8 +17,8 @@ import (
 const (
 	// censusPeriod is how often every image is walked, although the store has shown no loss.
 	censusPeriod = 24 * time.Hour
-	// countPatience is how long a list or a tag waits for the first count, which takes a moment unless the store is large.
-	countPatience = 3 * time.Second
+	// countTimeout is how long a list or a tag waits for the first count, which takes a moment unless the store is large.
+	countTimeout = 3 * time.Second
 )
 
 // A census knows which images the store has whole, and fetches what the others lack. A record alone proves nothing:
@@ -208,6 +208,6 @@ func (c *census) correct(images []catalog.Listing) []catalog.Listing {
 func (o *Origin) awaitFirstCount() {
 	select {
 	case <-o.census.begun:
-	case <-time.After(time.Until(o.started.Add(countPatience))):
+	case <-time.After(time.Until(o.started.Add(countTimeout))):
 	}
 }

@@ -31,7 +31,7 @@ func (o *Origin) identify(_ *http.Request, purpose originapi.Purpose) (originapi
 
 // meet fails unless the farm can make a change now.
 func (o *Origin) meet(r *http.Request, _ struct{}) (catalog.Summary, error) {
-	ctx, cancel := context.WithTimeout(r.Context(), proposePatience)
+	ctx, cancel := context.WithTimeout(r.Context(), proposeTimeout)
 	defer cancel()
 	if err := o.confirm(ctx); err != nil {
 		return catalog.Summary{}, err

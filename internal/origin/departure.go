@@ -12,12 +12,12 @@ import (
 	"swarmboot/internal/platform/retry"
 )
 
-// drainPatience outlasts a host's own waits in a drain, and ends before the command's.
-const drainPatience = 9 * time.Second
+// drainTimeout outlasts a host's own waits in a drain, and ends before the command's.
+const drainTimeout = 9 * time.Second
 
 // drain passes an operator's command on to a host.
 func (o *Origin) drain(r *http.Request, d originapi.RemoteDrain) (drained originapi.Drained, _ error) {
-	ctx, cancel := context.WithTimeout(r.Context(), drainPatience)
+	ctx, cancel := context.WithTimeout(r.Context(), drainTimeout)
 	defer cancel()
 	v, err := o.findVisit(ctx, d.Host)
 	who := d.Host
@@ -99,7 +99,7 @@ func (o *Origin) letLeave(r *http.Request, host catalog.Caller) (none struct{}, 
 	o.catalog.Leave(host.ID, 0)
 	o.unlistIfLeft(host.ID)
 	o.audit(r.Context(), "a host leaves", "host", host.Addr)
-	ctx, cancel := context.WithTimeout(r.Context(), majorityPatience)
+	ctx, cancel := context.WithTimeout(r.Context(), majorityTimeout)
 	defer cancel()
 	return none, o.report(ctx)
 }

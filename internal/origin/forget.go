@@ -39,7 +39,7 @@ func (o *Origin) who(r *http.Request, who originapi.Who) (hosts []originapi.Know
 		hosts = append(hosts, known)
 	}
 	if len(hosts) > 0 {
-		ctx, cancel := context.WithTimeout(r.Context(), majorityPatience)
+		ctx, cancel := context.WithTimeout(r.Context(), majorityTimeout)
 		defer cancel()
 		_ = o.report(ctx) // the other origins may be a majority without this one
 	}
@@ -71,9 +71,9 @@ func (o *Origin) forgetMember(ctx context.Context, gone originapi.Forgetting) er
 	case !errors.Is(err, originapi.ErrSilent):
 		return fmt.Errorf("%s may be running; stop it first: %w", gone.Addr, err)
 	}
-	patience := majorityPatience
+	timeout := majorityTimeout
 	if gone.Force {
-		patience += proposePatience
+		timeout += proposeTimeout
 	}
 	// Before the log, either origin could make a change alone, and no host has a receipt that would show its loss. So a founding
 	// without one of them begins with lost history.
@@ -86,7 +86,7 @@ func (o *Origin) forgetMember(ctx context.Context, gone originapi.Forgetting) er
 			}
 		}()
 	}
-	unseating, cancel := context.WithTimeout(ctx, patience)
+	unseating, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if err := o.farm.Forget(unseating, gone.Addr, gone.Force); errors.Is(err, council.ErrNoMajority) && !gone.Force {
 		return retry.Later(fmt.Errorf("%w. If the members that do not answer are off, and stay off until this is done, add --force", err))

@@ -138,7 +138,7 @@ func (o *Origin) giveView(_ *http.Request, query originapi.WatchQuery) (dashboar
 func (o *Origin) Ready() error {
 	_, problem := o.condition.disk.State()
 	shown := o.farm.shown.Load()
-	ctx, cancel := context.WithTimeout(o.ctx, tagPatience)
+	ctx, cancel := context.WithTimeout(o.ctx, tagTimeout)
 	defer cancel()
 	problem = errors.Join(problem, o.estranged(), cmp.Or(o.farm.Read(ctx, func([]byte) bool { return false }), o.checkHistory(shown)))
 	if err := o.condition.wrongKey.Err(); err != nil && o.visits.count() == 0 {

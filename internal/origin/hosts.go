@@ -11,8 +11,8 @@ import (
 	"swarmboot/internal/origin/originapi"
 )
 
-// hotPatience is how long a host has to say what it holds. One that is new to the image fetches its plan first.
-const hotPatience = 2 * time.Second
+// hotTimeout is how long a host has to say what it holds. One that is new to the image fetches its plan first.
+const hotTimeout = 2 * time.Second
 
 func (o *Origin) listHosts(r *http.Request, query originapi.HostsQuery) (_ dashboard.Fleet, err error) {
 	o.awaitHosts(r.Context())
@@ -41,7 +41,7 @@ func (o *Origin) hotSets(r *http.Request, image string) (map[string]*originapi.H
 		return nil, err
 	}
 	hot, _, _ := o.askingHot.Do(answer.Plan.Name.String(), func() (any, error) {
-		ctx, cancel := context.WithTimeout(o.ctx, hotPatience)
+		ctx, cancel := context.WithTimeout(o.ctx, hotTimeout)
 		defer cancel()
 		hot := map[string]*originapi.HotSet{}
 		for v, reply := range o.visits.askAll(ctx, originapi.Ask{Plan: &answer.Plan}) {

@@ -26,10 +26,10 @@ import (
 )
 
 const (
-	// majorityPatience outlasts an election, and is how soon a command hears that there is no majority.
-	majorityPatience = 4 * time.Second
-	// proposePatience outlasts the unseating of a member whose disk has hung, and ends before the command's own wait.
-	proposePatience = 8 * time.Second
+	// majorityTimeout outlasts an election, and is how soon a command hears that there is no majority.
+	majorityTimeout = 4 * time.Second
+	// proposeTimeout outlasts the unseating of a member whose disk has hung, and ends before the command's own wait.
+	proposeTimeout = 8 * time.Second
 	// reportPause gathers hosts' statements into one entry.
 	reportPause = 250 * time.Millisecond
 	// tickPeriod bounds the running time that the trash's clock loses if every member stops.
@@ -150,14 +150,14 @@ func (o *Origin) estranged() error {
 
 // confirm returns once a majority has shown that the catalogue is up to date.
 func (o *Origin) confirm(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, majorityPatience)
+	ctx, cancel := context.WithTimeout(ctx, majorityTimeout)
 	defer cancel()
 	return o.explain(o.farm.Read(ctx, nil))
 }
 
 // propose returns a command's outcome once the log has it. It fails with originapi.ErrUnknown if the log may yet get it.
 func (o *Origin) propose(ctx context.Context, command catalog.Command) (outcome catalog.Outcome, err error) {
-	ctx, cancel := context.WithTimeout(ctx, proposePatience)
+	ctx, cancel := context.WithTimeout(ctx, proposeTimeout)
 	defer cancel()
 	command.Tick = o.catalog.Tick()
 	result, err := o.farm.Propose(ctx, command.Encode())

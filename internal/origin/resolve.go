@@ -18,12 +18,12 @@ import (
 )
 
 const (
-	// tagPatience outlasts an election.
-	tagPatience = 2500 * time.Millisecond
-	// namePatience is how long a name waits to be confirmed. It can only have been removed, so its boot does not wait for an election.
-	namePatience = 300 * time.Millisecond
-	// passPatience is the wait for another member's answer.
-	passPatience = 150 * time.Millisecond
+	// tagTimeout outlasts an election.
+	tagTimeout = 2500 * time.Millisecond
+	// nameTimeout is how long a name waits to be confirmed. It can only have been removed, so its boot does not wait for an election.
+	nameTimeout = 300 * time.Millisecond
+	// passTimeout is the wait for another member's answer.
+	passTimeout = 150 * time.Millisecond
 )
 
 func (o *Origin) resolve(r *http.Request, q originapi.Query) (answer originapi.Answer, err error) {
@@ -74,11 +74,11 @@ func (o *Origin) lookUpAnyhow(ctx context.Context, q originapi.Confirmation) (or
 			return originapi.Answer{Record: proposal, Unconfirmed: true}, nil
 		}
 	}
-	patience := namePatience
+	timeout := nameTimeout
 	if record.Name != q.Name && o.votes() {
-		patience = tagPatience
+		timeout = tagTimeout
 	}
-	record, doubt := o.lookUpConfirmed(ctx, q, patience)
+	record, doubt := o.lookUpConfirmed(ctx, q, timeout)
 	if !retry.Worthwhile(doubt) {
 		return originapi.Answer{Record: record}, doubt
 	}
@@ -113,10 +113,10 @@ func (o *Origin) votes() bool {
 }
 
 // lookUpConfirmed gives what a word meant at some moment of the call. Its doubts are worth retrying, and its verdicts are not.
-func (o *Origin) lookUpConfirmed(ctx context.Context, q originapi.Confirmation, patience time.Duration) (store.Record, error) {
+func (o *Origin) lookUpConfirmed(ctx context.Context, q originapi.Confirmation, timeout time.Duration) (store.Record, error) {
 	o.show(q.Receipt)
 	shown := o.farm.shown.Load()
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if err := o.farm.Read(ctx, o.catalog.Touching(q.Name)); err != nil {
 		return store.Record{}, retry.Later(err)
@@ -148,7 +148,7 @@ func (o *Origin) confirmForPeer(r *http.Request, q originapi.Confirmation) (answ
 		}
 		return answer, retry.Later(err)
 	}
-	answer.Record, err = o.lookUpConfirmed(r.Context(), q, passPatience/2)
+	answer.Record, err = o.lookUpConfirmed(r.Context(), q, passTimeout/2)
 	return answer, err
 }
 
@@ -167,7 +167,7 @@ func (o *Origin) passOn(ctx context.Context, q originapi.Confirmation) (originap
 	}
 	var asking sync.WaitGroup
 	defer asking.Wait()
-	ctx, cancel := context.WithTimeout(ctx, passPatience)
+	ctx, cancel := context.WithTimeout(ctx, passTimeout)
 	defer cancel()
 	members := o.otherMembers()
 	replies := make(chan reply, len(members))
@@ -190,7 +190,7 @@ func (o *Origin) passOn(ctx context.Context, q originapi.Confirmation) (originap
 // succeeded is in some origin's older catalogue, so an answer on which all agree is right.
 func (o *Origin) askBeforeFounding(ctx context.Context, word string) (_ store.Record, agreed bool) {
 	own, err := o.catalog.LookUp(word)
-	ctx, cancel := context.WithTimeout(ctx, namePatience)
+	ctx, cancel := context.WithTimeout(ctx, nameTimeout)
 	defer cancel()
 	older := false
 	for _, addr := range o.otherMembers() {
@@ -210,7 +210,7 @@ func (o *Origin) askBeforeFounding(ctx context.Context, word string) (_ store.Re
 // lookUp answers a publish, which has just met the farm.
 func (o *Origin) lookUp(r *http.Request, word string) (store.Record, error) {
 	o.notice(r.Context(), word)
-	if _, err := o.lookUpConfirmed(r.Context(), originapi.Confirmation{Name: word}, majorityPatience); retry.Worthwhile(err) {
+	if _, err := o.lookUpConfirmed(r.Context(), originapi.Confirmation{Name: word}, majorityTimeout); retry.Worthwhile(err) {
 		return store.Record{}, err
 	}
 	return o.catalog.LookUpToBind(word)

@@ -22,8 +22,8 @@ const (
 	keysFile    = "keys.json"
 	keysVersion = 1
 	// pullPeriod is the pause between asking the other members. `revoke` tells all that it can reach by itself.
-	pullPeriod   = time.Second
-	pullPatience = 3 * time.Second
+	pullPeriod  = time.Second
+	pullTimeout = 3 * time.Second
 	// keptLabels bounds the record on a farm that issues a key for each job.
 	keptLabels = 4096
 )
@@ -152,7 +152,7 @@ func (o *Origin) exchangeRevocations(_ *http.Request, offer originapi.Revocation
 }
 
 func (o *Origin) pullRevocations(ctx context.Context, member string) error {
-	ctx, cancel := context.WithTimeout(ctx, pullPatience)
+	ctx, cancel := context.WithTimeout(ctx, pullTimeout)
 	defer cancel()
 	learned, err := o.peers.control(member).PullRevocations(ctx)
 	if learned {

@@ -8,13 +8,13 @@ import (
 	"swarmboot/internal/platform/retry"
 )
 
-// rollPatience is how long a host has to answer a roll call, and to save the latest removals.
-const rollPatience = 3 * time.Second
+// rollTimeout is how long a host has to answer a roll call, and to save the latest removals.
+const rollTimeout = 3 * time.Second
 
 // callRoll returns the IDs of the hosts that are checked in, and of those that have said what they use since it began. A host that is
 // cut off stays checked in for some seconds, and may attach images from memory meanwhile. It also waits until settled holds for them.
 func (all *visits) callRoll(ctx context.Context, settled func(ids []string) bool) (up, heard []string) {
-	ctx, cancel := context.WithTimeout(ctx, rollPatience)
+	ctx, cancel := context.WithTimeout(ctx, rollTimeout)
 	defer cancel()
 	for v, reply := range all.askAll(ctx, originapi.Ask{}) {
 		up = append(up, v.Caller.ID)

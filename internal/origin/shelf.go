@@ -16,8 +16,8 @@ import (
 
 // This file keeps the store's records and tombstones in line with the catalogue.
 
-// noticePatience is how long a lookup waits for the log to take a proposal.
-const noticePatience = time.Second
+// noticeTimeout is how long a lookup waits for the log to take a proposal.
+const noticeTimeout = time.Second
 
 // look lists the store, and tells the hosts of any change.
 func (o *Origin) look() error {
@@ -41,7 +41,7 @@ func (o *Origin) notice(ctx context.Context, word string) (_ store.Record, unlog
 	if err != nil || record.Unfinished {
 		return record, false
 	}
-	ctx, cancel := context.WithTimeout(ctx, noticePatience)
+	ctx, cancel := context.WithTimeout(ctx, noticeTimeout)
 	defer cancel()
 	_ = errors.Join(o.look(), o.takeStrays(ctx)) // the timer logs any failure
 	_, err = o.catalog.LookUpToBind(word)

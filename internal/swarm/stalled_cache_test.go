@@ -25,7 +25,7 @@ func TestWithNoOriginAReadOutlastsAStallOfTheCache(t *testing.T) {
 	must.Pass(t, filled.Close())
 
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
-	host := must.Get(swarm.New(swarm.Config{Self: listener.Addr().String(), Listener: listener, Keys: f.ring, Cache: config, Patience: 10 * time.Second, Log: quiet}))
+	host := must.Get(swarm.New(swarm.Config{Self: listener.Addr().String(), Listener: listener, Keys: f.ring, Cache: config, Timeout: 10 * time.Second, Log: quiet}))
 	defer host.Close()
 	var stalledUntil atomic.Pointer[time.Time]
 	disk.SetHook(func(op crashfs.Op) error {

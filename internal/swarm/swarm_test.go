@@ -79,13 +79,13 @@ func (f *farm) originOf(pieces pieceserver.Config) *pieceserver.Server {
 	return server
 }
 
-func (f *farm) hosts(count int, patience time.Duration) (hosts []*swarm.Swarm) {
+func (f *farm) hosts(count int, timeout time.Duration) (hosts []*swarm.Swarm) {
 	for i := range count {
 		listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 		f.members = append(f.members, grid.Member{Addr: listener.Addr().String(), Rack: fmt.Sprint(i / 4)})
 		host := must.Get(swarm.New(swarm.Config{
 			Self: listener.Addr().String(), Listener: listener, Origins: f.origins, Keys: f.ring,
-			Cache: cache.Config{Dir: f.t.TempDir(), Limit: 64 << 20}, Patience: patience, Log: quiet,
+			Cache: cache.Config{Dir: f.t.TempDir(), Limit: 64 << 20}, Timeout: timeout, Log: quiet,
 		}))
 		f.t.Cleanup(func() { host.Close() })
 		hosts = append(hosts, host)
@@ -150,14 +150,14 @@ func TestMissingPieceFailsAndLeavesNothingWaiting(t *testing.T) {
 	}
 }
 
-func TestReadOutlastsItsPatienceWhileAnOriginIsAtWork(t *testing.T) {
-	const patience = 200 * time.Millisecond
+func TestReadOutlastsItsTimeoutWhileAnOriginIsAtWork(t *testing.T) {
+	const timeout = 200 * time.Millisecond
 	f := newFarm(t)
 	f.origin(func(name piece.Name) ([]byte, error) {
-		time.Sleep(5 * patience)
+		time.Sleep(5 * timeout)
 		return f.honest(name)
 	})
-	host := f.hosts(1, patience)[0]
+	host := f.hosts(1, timeout)[0]
 	for host.Stats().Links == 0 {
 		time.Sleep(time.Millisecond)
 	}

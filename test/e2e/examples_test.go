@@ -20,7 +20,7 @@ const (
 func newExampleFarm(t *testing.T) manualFarm {
 	disk := madeBy(t, "build-disk", "swarmboot-linuxguest/disk.raw")
 	f := newManualFarm(t, 1)
-	f.patience *= 5 // the guest is emulated
+	f.timeout *= 5 // the guest is emulated
 	f.do(fmt.Sprintf("cp -R %q examples; chmod -R a+rwX examples; swarmboot publish %q --name debian --tag latest --key ci.key", must.Get(filepath.Abs("../../examples")), disk))
 	return f
 }

@@ -98,7 +98,7 @@ func TestASignalEndsTheWaitForTheNodeAndThePassStillCounts(t *testing.T) {
 	o.until("run waits", func() bool { return logged("waiting for the node") })
 	began := time.Now()
 	must.Pass(t, j.Process.Signal(syscall.SIGTERM))
-	if j.endsWith(0); time.Since(began) > nodeapi.Patience*2/3 {
+	if j.endsWith(0); time.Since(began) > nodeapi.Timeout*2/3 {
 		t.Error("run ignored the signal")
 	}
 	o.up()

@@ -38,7 +38,7 @@ func (o operator) keepGuestsBusy(hosts rig.Group) (goOn func()) {
 	read := make([]atomic.Int64, len(hosts))
 	for id, host := range hosts {
 		uri := o.on(host).run("attach busy --vm busy")
-		g := guest.New(guest.Config{ID: id, Image: must.Get(synth.Open(image)), Patience: time.Minute, Progress: &read[id],
+		g := guest.New(guest.Config{ID: id, Image: must.Get(synth.Open(image)), Timeout: time.Minute, Progress: &read[id],
 			Attach: func(context.Context) (string, error) { return uri, nil }})
 		guests.Go(func() {
 			defer g.Close()

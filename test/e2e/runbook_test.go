@@ -32,8 +32,8 @@ var jobUser = &syscall.Credential{Uid: 5001, Gid: 5001, Groups: []uint32{4321}}
 // A manualFarm has deploy.md's keys and config file, and runs the manual's commands as its pages have them.
 type manualFarm struct {
 	operator
-	places   *strings.Replacer // from the manual's machines, folder and group to this farm's
-	patience time.Duration     // for a script
+	places  *strings.Replacer // from the manual's machines, folder and group to this farm's
+	timeout time.Duration     // for a script
 }
 
 func newManualFarm(t *testing.T, hosts int) manualFarm {
@@ -70,7 +70,7 @@ func (f manualFarm) block(page, heading, word string) string {
 
 // shell runs a script on a host. Only the config file names the origins and the keys.
 func (f manualFarm) shell(host *rig.Machine, user *syscall.Credential, script string, env ...string) (string, error) {
-	ctx, cancel := context.WithTimeout(f.t.Context(), f.patience)
+	ctx, cancel := context.WithTimeout(f.t.Context(), f.timeout)
 	defer cancel()
 	cmd := probe.Command(ctx, "sh", "-euc", script)
 	cmd.Dir, cmd.SysProcAttr.Credential = f.Dir, user

@@ -49,7 +49,7 @@ func startUpgrade(t *testing.T, old string, origins int) *upgrade {
 	for id, host := range u.Hosts {
 		uri := u.on(host).run("attach latest --vm guest")
 		u.read = append(u.read, new(atomic.Int64))
-		g := guest.New(guest.Config{ID: id, Image: must.Get(synth.Open(upgradeImage)), Patience: time.Minute, Progress: u.read[id],
+		g := guest.New(guest.Config{ID: id, Image: must.Get(synth.Open(upgradeImage)), Timeout: time.Minute, Progress: u.read[id],
 			Attach: func(context.Context) (string, error) { return uri, nil }})
 		guests.Go(func() {
 			defer g.Close()

@@ -34,9 +34,9 @@ import (
 )
 
 const (
-	mib      = 1 << 20
-	depth    = 16              // reads in flight for each guest, as QEMU keeps
-	patience = 2 * time.Minute // turns a hang into a failure
+	mib     = 1 << 20
+	depth   = 16              // reads in flight for each guest, as QEMU keeps
+	timeout = 2 * time.Minute // turns a hang into a failure
 	// noFill keeps placement from fetching what a test needs to stay cold.
 	noFill = "--background-rate=1KB/s"
 )
@@ -84,7 +84,7 @@ func (f *farm) up() { f.start(f.Hosts) }
 
 // start starts these hosts and the origins, and waits until all serve. The hosts need only one origin for that.
 func (f *farm) start(hosts rig.Group) {
-	ctx, cancel := context.WithTimeout(f.t.Context(), patience)
+	ctx, cancel := context.WithTimeout(f.t.Context(), timeout)
 	defer cancel()
 	f.must(f.Origins.Start(), hosts.Start(), f.Origins.AwaitServing(ctx))
 	f.await(hosts, len(hosts))
@@ -92,7 +92,7 @@ func (f *farm) start(hosts rig.Group) {
 
 // await waits until these hosts serve, and know this many members.
 func (f *farm) await(hosts rig.Group, members int) {
-	ctx, cancel := context.WithTimeout(f.t.Context(), patience)
+	ctx, cancel := context.WithTimeout(f.t.Context(), timeout)
 	defer cancel()
 	f.must(hosts.Await(ctx, members))
 }
@@ -115,7 +115,7 @@ func (f *farm) hostsBut(these rig.Group) rig.Group {
 
 func (f *farm) until(what string, holds func() bool) {
 	f.t.Helper()
-	poll.Wait{Limit: patience, Every: 10 * time.Millisecond}.Until(f.t, what, holds)
+	poll.Wait{Limit: timeout, Every: 10 * time.Millisecond}.Until(f.t, what, holds)
 }
 
 func (f *farm) status(m *rig.Machine) nodeapi.Status {
@@ -208,7 +208,7 @@ func (f *farm) launch(hosts rig.Group, traceOf traces) *wave {
 // launchWith takes the image and any flags for attach.
 func (f *farm) launchWith(hosts rig.Group, traceOf traces, attach ...string) *wave {
 	w := &wave{farm: f, ends: map[*rig.Machine]func() outcome{}}
-	ctx, cancel := context.WithTimeout(f.t.Context(), patience)
+	ctx, cancel := context.WithTimeout(f.t.Context(), timeout)
 	var running sync.WaitGroup
 	f.t.Cleanup(func() { cancel(); running.Wait() })
 	ready := make(chan struct{})

@@ -26,7 +26,7 @@ func (f *farm) hangableCache(m *rig.Machine) (hang func()) {
 		f.must(syscall.Unmount(folder, syscall.MNT_DETACH))
 		go func() { _ = server.Wait() }() // it ends once the node has let go of its cache
 	})
-	poll.Wait{Limit: patience, Every: 10 * time.Millisecond}.Until(f.t, "the device is served", func() bool { _, err := os.Stat(device); return err == nil })
+	poll.Wait{Limit: timeout, Every: 10 * time.Millisecond}.Until(f.t, "the device is served", func() bool { _, err := os.Stat(device); return err == nil })
 	disk := f.mountCache(m, "-o", "loop", device)
 	f.t.Cleanup(func() { f.must(server.Process.Signal(syscall.SIGCONT)) })
 	return func() {

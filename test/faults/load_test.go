@@ -16,16 +16,16 @@ func spread(from, step int64, count int, length int32) (t trace.Trace) {
 	return t
 }
 
-func TestReadsOnACrawlingLinkOutlastTheirPatience(t *testing.T) {
+func TestReadsOnACrawlingLinkOutlastTheirTimeout(t *testing.T) {
 	t.Parallel()
-	const patience = time.Second
-	f := newFarm(t, stormImage, rig.Config{Hosts: 5, Namespaces: true, NodeFlags: []string{noFill, "--read-patience=" + patience.String()}})
+	const timeout = time.Second
+	f := newFarm(t, stormImage, rig.Config{Hosts: 5, Namespaces: true, NodeFlags: []string{noFill, "--read-patience=" + timeout.String()}})
 	f.up()
 	host := f.Hosts[:1]
 	f.attach(host[0], "early")
 	f.must(host.Slow(2))
 	reads := f.launch(host, func(int) trace.Trace { return spread(0, 8*mib, depth, 128<<10) }).finish(host)
-	if t.Log("reads:", reads.Summary()); reads.Max < patience {
+	if t.Log("reads:", reads.Summary()); reads.Max < timeout {
 		t.Error("so nothing was tested")
 	}
 }

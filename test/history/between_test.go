@@ -193,7 +193,7 @@ func (i *interval) tagHasMoved() (moved bool) {
 }
 
 func (i *interval) awaitTag() {
-	poll.Wait{Limit: patience(), Every: 200 * time.Millisecond}.Until(i.t, "the tag moves", i.tagHasMoved)
+	poll.Wait{Limit: timeout(), Every: 200 * time.Millisecond}.Until(i.t, "the tag moves", i.tagHasMoved)
 }
 
 // searchStores judges only the next release, since the rot has damaged the first on every origin.

@@ -44,7 +44,7 @@ var removedBeforeFailure = regexp.MustCompile(`removed (.*?), but could not free
 
 // command runs and records one. If it is to be signalled, that happens at a random moment of its usual running time.
 func (f *farm) command(c check.Command, input *image, args ...string) (out result, exit int) {
-	limit, signal := 2*patience(), syscall.SIGKILL
+	limit, signal := 2*timeout(), syscall.SIGKILL
 	if c.Signalled {
 		f.locked(func() { limit = rand.N(f.usual[c.Verb]*5/4 + time.Millisecond) })
 		signal = []syscall.Signal{syscall.SIGKILL, syscall.SIGINT, syscall.SIGTERM}[rand.IntN(3)]

@@ -44,7 +44,7 @@ func TestPiecesAreEvictedUnderReplies(t *testing.T) {
 			f := newFarm(t, s)
 			host, image := f.hosts[0], f.newImageOf(0, imageBytes)
 			must.Pass(t, f.publish(t.Context(), image))
-			ctx, cancel := context.WithTimeout(t.Context(), 2*patience())
+			ctx, cancel := context.WithTimeout(t.Context(), 2*timeout())
 			defer cancel()
 			var all errgroup.Group
 			for i := range guests {

@@ -47,8 +47,8 @@ var unevenNetwork = shape.Network{
 	},
 }
 
-// patience is how long anything may take, a fault that holds it up included.
-func patience() time.Duration {
+// timeout is how long anything may take, a fault that holds it up included.
+func timeout() time.Duration {
 	if *harsh {
 		return time.Minute + longFault
 	}
@@ -161,7 +161,7 @@ func newFarm(t *testing.T, s setup) *farm {
 	for _, m := range slices.Concat(f.members(), f.hosts) {
 		must.Pass(t, errors.Join(m.disk.Settle(), m.launch(check.Life{})))
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), patience())
+	ctx, cancel := context.WithTimeout(t.Context(), timeout())
 	defer cancel()
 	must.Pass(t, r.Hosts[:s.hosts].Await(ctx, s.hosts))
 	for _, m := range f.members() {

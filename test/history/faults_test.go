@@ -18,7 +18,7 @@ import (
 	"swarmboot/test/poll"
 )
 
-// longFault outlasts a read's patience, and a link's.
+// longFault outlasts a read's timeout, and a link's.
 const longFault = 75 * time.Second
 
 // strike breaks one machine, calls hold, and mends it.
@@ -260,7 +260,7 @@ func (f *farm) awaitColdImage() error {
 		f.locked(func() { n = len(f.images) + len(f.removed) })
 		return n
 	}
-	want, wait := published()+2, poll.Wait{Limit: patience(), Every: 50 * time.Millisecond}
+	want, wait := published()+2, poll.Wait{Limit: timeout(), Every: 50 * time.Millisecond}
 	if !wait.Holds(func() bool { return published() >= want }) {
 		return errors.New("nothing was published")
 	}

@@ -204,7 +204,7 @@ func (g *guest) commitAndCompare() {
 			f.toOrigins("--to", g.vm, "--name", name, "--data", g.host.Data)...)
 	}
 	image, exit := commit(g.random.IntN(3) == 0)
-	if image.unknown() && !(poll.Wait{Limit: patience(), Every: 200 * time.Millisecond}).Holds(func() bool { image, exit = commit(false); return exit == 0 }) {
+	if image.unknown() && !(poll.Wait{Limit: timeout(), Every: 200 * time.Millisecond}).Holds(func() bool { image, exit = commit(false); return exit == 0 }) {
 		f.t.Errorf("no repeat settled the commit of %s: %s", name, image.failure)
 	}
 	if exit != 0 {
@@ -229,7 +229,7 @@ func (g *guest) commitAndCompare() {
 // settle repeats a command that needs the disk to be unused, and returns its output. A node that missed
 // the guest's hanging up takes it for idle, since this process lives on, so it hangs up again between tries.
 func (g *guest) settle(args ...string) string {
-	ctx, cancel := context.WithTimeout(context.Background(), patience())
+	ctx, cancel := context.WithTimeout(context.Background(), timeout())
 	defer cancel()
 	for {
 		out, err := g.host.Run(ctx, args...)
@@ -251,7 +251,7 @@ func (g *guest) settle(args ...string) string {
 // connect returns nil if it gave up.
 func (g *guest) connect(uri string) (all lines) {
 	f := g.host.farm
-	ctx, cancel := context.WithTimeout(context.Background(), patience())
+	ctx, cancel := context.WithTimeout(context.Background(), timeout())
 	defer cancel()
 	for start := f.now(); len(all) < g.connections; {
 		dialled, address := f.now(), g.nextAddress(uri)
@@ -301,7 +301,7 @@ func (g *guest) plan() []check.Op {
 
 // round spreads requests over the connections, and reports whether all survived. It breaks those that hang.
 func (g *guest) round(client lines, ops []check.Op) bool {
-	defer time.AfterFunc(2*patience(), client.close).Stop()
+	defer time.AfterFunc(2*timeout(), client.close).Stop()
 	first := len(g.disk.Ops)
 	g.disk.Ops = append(g.disk.Ops, ops...)
 	var all sync.WaitGroup

@@ -143,7 +143,7 @@ func (g *guest) sight(j *check.Job, lastUse check.Span) (check.State, nodeapi.Di
 // or earlier if it is to be resumed.
 func (g *guest) follow(j *check.Job, resume bool) (kept bool) {
 	f := g.host.farm
-	ctx, cancel := context.WithTimeout(f.t.Context(), 2*patience())
+	ctx, cancel := context.WithTimeout(f.t.Context(), 2*timeout())
 	defer cancel()
 	var lastUse check.Span
 	for read := false; retry.Sleep(ctx, 100*time.Millisecond); {

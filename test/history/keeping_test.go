@@ -32,7 +32,7 @@ func (m *machine) lodge(fault func() error) error {
 		return err
 	}
 	var g *guest
-	attached := poll.Wait{Limit: patience(), Every: 200 * time.Millisecond}.Holds(func() bool {
+	attached := poll.Wait{Limit: timeout(), Every: 200 * time.Millisecond}.Holds(func() bool {
 		g = m.newGuest(image, image.name, image.name, 0)
 		return g != nil
 	})
@@ -78,7 +78,7 @@ func clone(m *machine, hold func()) error {
 // awaitReplaceable is the first and the last step of replacing an origin in docs/runbook.md.
 func (f *farm) awaitReplaceable() error {
 	var out result
-	if !(poll.Wait{Limit: patience(), Every: 20 * time.Millisecond}).Holds(func() bool {
+	if !(poll.Wait{Limit: timeout(), Every: 20 * time.Millisecond}).Holds(func() bool {
 		var exit int
 		out, exit = f.command(check.Command{Verb: "images"}, nil, f.toOrigins("--origins", "--check")...)
 		return exit == 0
@@ -96,7 +96,7 @@ func replace(m *machine, _ func()) error {
 // commitAndFail uploads the disk, and gives up before the name is bound. No host may then have any piece of it.
 func (g *guest) commitAndFail() {
 	f := g.host.farm
-	ctx, cancel := context.WithTimeout(context.Background(), 2*patience())
+	ctx, cancel := context.WithTimeout(context.Background(), 2*timeout())
 	defer cancel()
 	name := fmt.Sprint("failed-", g.disk.VM, "-", len(g.disk.Ops))
 	commit := f.plantedCommand(ctx, f.toOrigins("--to", "commit", g.vm, "--name", name, "--data", g.host.Data), "GIVE_UP="+writeMark, "PLANT="+f.plant,

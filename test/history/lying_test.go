@@ -61,7 +61,7 @@ func TestALiarIsBlamedOnlyForLeaks(t *testing.T) {
 			time.Sleep(2 * time.Second)
 			var observer errgroup.Group
 			observer.Go(func() error { return m.observe(ctx, "") })
-			swept := poll.Wait{Limit: patience(), Every: 100 * time.Millisecond}.Holds(func() (done bool) {
+			swept := poll.Wait{Limit: timeout(), Every: 100 * time.Millisecond}.Holds(func() (done bool) {
 				f.locked(func() { done = len(m.life.Adverts) > 0 && len(m.life.Answers) > len(m.life.Adverts) })
 				return done
 			})

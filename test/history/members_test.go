@@ -32,12 +32,12 @@ func (m *machine) noteRuns() {
 
 // awaitServing waits until a host has joined the swarm, or a member has caught up, has a vote, and has saved that.
 func (m *machine) awaitServing() error {
-	ctx, cancel := context.WithTimeout(context.Background(), patience())
+	ctx, cancel := context.WithTimeout(context.Background(), timeout())
 	defer cancel()
 	if m.isHost() {
 		return m.Only().Await(ctx, 1)
 	}
-	if !(poll.Wait{Limit: patience(), Every: 50 * time.Millisecond}).Holds(func() bool {
+	if !(poll.Wait{Limit: timeout(), Every: 50 * time.Millisecond}).Holds(func() bool {
 		run, votes := m.loggedRun(m)
 		return votes && run != "" && !slices.Contains(m.runs, run)
 	}) {

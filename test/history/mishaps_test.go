@@ -118,7 +118,7 @@ func deleteCache(f *farm) {
 	stop := m.startObserver()
 	readAndAdvertise := func(first int) {
 		must.Pass(f.t, m.readWhole())
-		poll.Wait{Limit: patience(), Every: 50 * time.Millisecond}.Until(f.t, "half of the image is advertised", func() (done bool) {
+		poll.Wait{Limit: timeout(), Every: 50 * time.Millisecond}.Until(f.t, "half of the image is advertised", func() (done bool) {
 			f.locked(func() {
 				pieces := f.record.Pieces[first:]
 				done = 2*len(slices.DeleteFunc(slices.Clone(pieces), func(key uint64) bool { return slices.Contains(m.life.Adverts, key) })) < len(pieces)
@@ -129,7 +129,7 @@ func deleteCache(f *farm) {
 	readAndAdvertise(0)
 	deleted := slices.Clone(f.record.Pieces)
 	f.locked(func() { m.life.Evicted = deleted })
-	poll.Wait{Limit: patience(), Every: 10 * time.Millisecond}.Until(f.t, "the cache is deleted", func() bool { return os.RemoveAll(m.pieces()) == nil })
+	poll.Wait{Limit: timeout(), Every: 10 * time.Millisecond}.Until(f.t, "the cache is deleted", func() bool { return os.RemoveAll(m.pieces()) == nil })
 	f.release(2)
 	readAndAdvertise(len(deleted))
 	// The journal knows nothing of the deletion, so the folder itself stands for what a power loss leaves.
@@ -160,7 +160,7 @@ func stallUnderPeer(f *farm) {
 	must.Pass(f.t, m.readWhole(), m.end(rig.Group.Stop, false), m.start(check.Life{}))
 	stop := m.startObserver()
 	await := func(done func() bool) { // the verdict shows what did not happen
-		poll.Wait{Limit: patience(), Every: 50 * time.Millisecond}.Holds(func() (is bool) {
+		poll.Wait{Limit: timeout(), Every: 50 * time.Millisecond}.Holds(func() (is bool) {
 			f.locked(func() { is = done() })
 			return is
 		})

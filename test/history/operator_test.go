@@ -225,7 +225,7 @@ func (f *farm) collectAs(c check.Command) (result, int) {
 // persist repeats a command while it says that it is worth retrying, and reports whether it succeeded.
 func persist(command func() (exit int)) bool {
 	var exit int
-	wait := poll.Wait{Limit: patience(), Every: 200 * time.Millisecond}
+	wait := poll.Wait{Limit: timeout(), Every: 200 * time.Millisecond}
 	return wait.Holds(func() bool { exit = command(); return exit != exitRetry }) && exit == 0
 }
 

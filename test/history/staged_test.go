@@ -196,7 +196,7 @@ func exists(path string) func() bool {
 	return func() bool { _, err := os.Stat(path); return err == nil }
 }
 
-func closely() poll.Wait { return poll.Wait{Limit: patience(), Every: 10 * time.Millisecond} }
+func closely() poll.Wait { return poll.Wait{Limit: timeout(), Every: 10 * time.Millisecond} }
 
 // delayMove kills a tag command whose request is held up, moves the tag again, and only then lets that request through.
 func delayMove(f *farm) {

@@ -18,7 +18,7 @@ import (
 
 const (
 	coldSize = 3 * device.OwnBytes
-	patience = 30 * time.Second // turns a hang into a failure
+	timeout  = 30 * time.Second // turns a hang into a failure
 )
 
 // coldDisk has nothing at hand. If held is set, its reads never end, and count their bytes there.
@@ -134,7 +134,7 @@ func onCrowdedHost(t *testing.T, test func(t *testing.T, connect func(device.Dis
 			for range 2 {
 				guests.Go(func() { _ = disks[0].ReadAt(make([]byte, each), 0) }) // it fails at the test's end
 			}
-			poll.Wait{Limit: patience, Every: time.Millisecond}.Until(t, "all that disks share is taken", func() bool { return held.Load() >= 2*each })
+			poll.Wait{Limit: timeout, Every: time.Millisecond}.Until(t, "all that disks share is taken", func() bool { return held.Load() >= 2*each })
 
 			test(t, func(disk device.Disk) guest.Disk {
 				return connect(t, prefix, device.Config{Disk: disk, Budget: budget})
@@ -147,7 +147,7 @@ func onCrowdedHost(t *testing.T, test func(t *testing.T, connect func(device.Dis
 					select {
 					case err := <-done:
 						must.Pass(t, err)
-					case <-time.After(patience):
+					case <-time.After(timeout):
 						t.Fatal("the requests do not finish")
 					}
 				}

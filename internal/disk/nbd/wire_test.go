@@ -11,7 +11,7 @@ import (
 	"swarmboot/test/poll"
 )
 
-const patience = 30 * time.Second // turns a hang into a failure
+const timeout = 30 * time.Second // turns a hang into a failure
 
 // wire is a client that sends exactly what a test says.
 type wire struct {
@@ -24,7 +24,7 @@ func (f *fixture) connect(t testing.TB) wire {
 	conn, err := net.Dial("unix", f.socket)
 	must.Pass(t, err)
 	t.Cleanup(func() { conn.Close() })
-	must.Pass(t, conn.SetDeadline(time.Now().Add(patience)))
+	must.Pass(t, conn.SetDeadline(time.Now().Add(timeout)))
 	w := wire{conn, t}
 	w.take(18)
 	return w
@@ -120,7 +120,7 @@ func (w wire) expectEnd() {
 	}
 }
 
-var eventually = poll.Wait{Limit: patience, Every: time.Millisecond}.Until
+var eventually = poll.Wait{Limit: timeout, Every: time.Millisecond}.Until
 
 // logged waits for the clients to be gone, stops the server and returns its log.
 func (f *fixture) logged(t testing.TB) string {

@@ -28,7 +28,7 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 const (
 	diskSize = 8 << 20
-	patience = 20 * time.Second
+	timeout  = 20 * time.Second
 )
 
 var image = func() []byte {
@@ -151,7 +151,7 @@ func (b *backEnd) dial() *virtio.Client {
 	return c
 }
 
-var eventually = poll.Wait{Limit: patience, Every: time.Millisecond}.Until
+var eventually = poll.Wait{Limit: timeout, Every: time.Millisecond}.Until
 
 // guest builds requests by hand. Request n has the descriptors from 4n on, and a slot of memory.
 type guest struct {
@@ -211,7 +211,7 @@ func (g guest) send(n int, kind uint32, sector uint64) { g.offer(0, n, g.chain(n
 // next returns the number and the status of a queue's next answer.
 func (g guest) next(queue int) (n int, status byte) {
 	g.t.Helper()
-	g.Queues[queue].SetDeadline(time.Now().Add(patience))
+	g.Queues[queue].SetDeadline(time.Now().Add(timeout))
 	head, _, err := g.Queues[queue].Next()
 	must.Pass(g.t, err)
 	return int(head / 4), g.slot(int(head / 4))[statusAt]

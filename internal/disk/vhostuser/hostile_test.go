@@ -228,7 +228,7 @@ func FuzzRequests(f *testing.F) {
 
 func expectEnd(t *testing.T, conn *net.UnixConn) {
 	_ = conn.CloseWrite()
-	must.Pass(t, conn.SetDeadline(time.Now().Add(patience)))
+	must.Pass(t, conn.SetDeadline(time.Now().Add(timeout)))
 	if _, err := io.Copy(io.Discard, conn); err != nil && !device.IsDeparture(err) {
 		t.Fatal(err)
 	}

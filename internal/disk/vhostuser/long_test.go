@@ -33,7 +33,7 @@ func TestARequestMayBeLongerThanAnyBuffer(t *testing.T) {
 	}
 	clear(data)
 	g.offer(0, 0, g.chain(0, protocol.TypeRead, sector, length))
-	g.Queues[0].SetDeadline(time.Now().Add(patience))
+	g.Queues[0].SetDeadline(time.Now().Add(timeout))
 	_, written, err := g.Queues[0].Next()
 	if err != nil || written != length+1 || g.slot(0)[statusAt] != protocol.StatusOK || !bytes.Equal(data, want) {
 		t.Fatalf("the read gave %d bytes, status %d and error %v, or wrong bytes", written, g.slot(0)[statusAt], err)

@@ -36,7 +36,7 @@ func (x *Index) Unchanged(ctx context.Context, changed func(Range) (bool, error)
 	load := func(parent *page, i int) (*page, error) {
 		p, err := x.load(ctx, piece.Need{Urgency: piece.Soon}, parent, i, false)
 		if err != nil {
-			fail(err) // the other pages need not wait out their own patience
+			fail(err) // the other pages need not wait out their own timeout
 		}
 		return p, err
 	}

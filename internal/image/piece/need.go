@@ -13,9 +13,9 @@ type Need struct {
 	Since   time.Time // when the read began; zero means now
 }
 
-// Guess is a bit of a prefetch's tag. It marks pieces that a guest may read in the next moments, such
+// Speculative is a bit of a prefetch's tag. It marks pieces that a guest may read in the next moments, such
 // as read-ahead. If they cannot be started soon, they are dropped.
-const Guess uint64 = 1 << 63
+const Speculative uint64 = 1 << 63
 
 // Guest is a VM, as a Source sees it. Demand is shared fairly between guests.
 type Guest struct {

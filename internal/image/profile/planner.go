@@ -18,8 +18,8 @@ const (
 	settle = 100 * time.Millisecond
 	// fullSampleAge is how long a plan made from a full sample stands, since a few other boots hardly change it.
 	fullSampleAge = time.Minute
-	// patience bounds an attach's wait for a plan.
-	patience = 3 * time.Second
+	// timeout bounds an attach's wait for a plan.
+	timeout = 3 * time.Second
 
 	maxGenerations = 8
 	refreshedPlans = 8 // compiled ahead after one pause in hand-ins
@@ -89,7 +89,7 @@ func (p *planner) Close() {
 // While boots keep arriving it returns the plan that it has; after a pause it includes them.
 // With an error comes the last plan, if there is one.
 func (p *planner) Plan(ctx context.Context, rec store.Record) (piece.Ref, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	p.mu.RLock()
 	asked := p.clock

@@ -61,7 +61,7 @@ func readTwice(ctx context.Context, from *resource) io.Reader {
 func (d *download) Read(p []byte) (int, error) {
 	backoff := retry.Backoff{Pause: d.firstPause}
 	for setbacks, stalls := 1, 0; ; setbacks++ {
-		n, err := d.advance(p, d.patience<<(2*stalls))
+		n, err := d.advance(p, d.timeout<<(2*stalls))
 		if err == nil {
 			return n, nil
 		}
@@ -114,9 +114,9 @@ func (d *download) hangUp() {
 }
 
 // advance uses one connection.
-func (d *download) advance(p []byte, patience time.Duration) (int, error) {
+func (d *download) advance(p []byte, timeout time.Duration) (int, error) {
 	if d.reply == nil && !d.ended {
-		if err := d.connect(patience); err != nil {
+		if err := d.connect(timeout); err != nil {
 			return 0, err
 		}
 	}
@@ -140,12 +140,12 @@ func (d *download) advance(p []byte, patience time.Duration) (int, error) {
 }
 
 // connect gets a reply that goes on from the offset, or that shows the download to be complete.
-func (d *download) connect(patience time.Duration) (err error) {
+func (d *download) connect(timeout time.Duration) (err error) {
 	d.reply, err = d.await(d.ctx, d.offset)
 	if err != nil {
 		return err
 	}
-	d.reply.patience = patience
+	d.reply.timeout = timeout
 	switch {
 	case d.reply.StatusCode == http.StatusRequestedRangeNotSatisfiable:
 		if d.size >= 0 {

@@ -39,7 +39,7 @@ func TestAReplyThatEndsCleanlyProvesNothing(t *testing.T) {
 }
 
 func TestAStallIsNoEnd(t *testing.T) {
-	r := &response{patience: time.Millisecond}
+	r := &response{timeout: time.Millisecond}
 	r.ctx, r.abort = context.WithCancelCause(t.Context())
 	r.Response = &http.Response{Body: io.NopCloser(readerFunc(func([]byte) (int, error) {
 		<-r.ctx.Done()

@@ -14,7 +14,7 @@ import (
 	"swarmboot/internal/platform/vfs/crashfs"
 )
 
-// The server answers its first request only once the client has lost patience twice, and lets no other use the link.
+// The server answers its first request only once the client has timed out twice, and lets no other use the link.
 func TestARequestIsKeptWhileTheServerBuildsTheImage(t *testing.T) {
 	data, impatient := content(1, 1<<20), make(chan struct{})
 	release := sync.OnceFunc(func() { close(impatient) })
@@ -32,7 +32,7 @@ func TestARequestIsKeptWhileTheServerBuildsTheImage(t *testing.T) {
 		case <-r.Context().Done():
 		}
 	})
-	internet.patience = time.Second
+	internet.timeout = time.Second
 	mustDownload(t, Config{Path: address, SHA256: new(piece.Sum(data))}, data)
 }
 
@@ -48,25 +48,25 @@ func TestALostRequestIsRepeated(t *testing.T) {
 		})
 	}
 	address := answersFrom(1)
-	internet.patience = 500 * time.Millisecond
+	internet.timeout = 500 * time.Millisecond
 	mustDownload(t, Config{Path: address}, data)
 
 	address = answersFrom(maxAsks)
-	internet.patience = time.Millisecond
+	internet.timeout = time.Millisecond
 	if _, _, err := run(t.Context(), crashfs.New(1), Config{Name: "a", Path: address}); !errors.Is(err, errSilent) || !retry.Worthwhile(err) {
 		t.Errorf("a server that never answers gave %v", err)
 	}
 }
 
 func TestAPauseThatEveryConnectionMeetsIsOutwaited(t *testing.T) {
-	const patience = 500 * time.Millisecond
+	const timeout = 500 * time.Millisecond
 	data := content(1, 1<<20)
 	address := serve(t, func(w http.ResponseWriter, _ *http.Request, _ int) {
 		_, _ = w.Write(data[:100_000])
-		time.Sleep(2 * patience)
+		time.Sleep(2 * timeout)
 		_, _ = w.Write(data[100_000:])
 	})
-	internet.patience = patience
+	internet.timeout = timeout
 	mustDownload(t, Config{Path: address, SHA256: new(piece.Sum(data))}, data)
 }
 

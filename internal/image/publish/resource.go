@@ -29,7 +29,7 @@ const (
 type network struct {
 	transport  *http.Transport
 	firstPause time.Duration
-	patience   time.Duration // how long a silent server is first waited for
+	timeout    time.Duration // how long a silent server is first waited for
 	tell       func(line string)
 }
 
@@ -97,9 +97,9 @@ type response struct {
 	start int64
 	size  int64 // of the whole file; -1 if unknown
 
-	ctx      context.Context
-	abort    context.CancelCauseFunc
-	patience time.Duration // for each read of the body
+	ctx     context.Context
+	abort   context.CancelCauseFunc
+	timeout time.Duration // for each read of the body
 }
 
 // await asks for the file from an offset on. A silent server may have lost the request, or may be building the image,
@@ -125,15 +125,15 @@ func (r *resource) await(ctx context.Context, from int64) (*response, error) {
 			}
 		}
 	}()
-	for began, wait := time.Now(), r.patience; len(asked) < maxAsks; wait *= 2 {
+	for began, wait := time.Now(), r.timeout; len(asked) < maxAsks; wait *= 2 {
 		reply := new(response)
 		reply.ctx, reply.abort = context.WithCancelCause(ctx)
 		asked, pending = append(asked, reply), pending+1
 		go func() { outcomes <- outcome{reply, r.get(reply, from)} }()
-		for timeout := time.After(wait); timeout != nil; {
+		for timedOut := time.After(wait); timedOut != nil; {
 			select {
-			case <-timeout:
-				timeout = nil
+			case <-timedOut:
+				timedOut = nil
 				r.tell(fmt.Sprintf("the server has not answered in %v; still waiting", time.Since(began).Round(time.Second)))
 			case o := <-outcomes:
 				pending--
@@ -280,7 +280,7 @@ func serverTime(reply *http.Response) time.Time {
 
 // Read reads the body. Only time spent here counts as a stall.
 func (r *response) Read(p []byte) (int, error) {
-	defer time.AfterFunc(r.patience, func() { r.abort(errStalled) }).Stop()
+	defer time.AfterFunc(r.timeout, func() { r.abort(errStalled) }).Stop()
 	n, err := r.Body.Read(p)
 	if err != nil {
 		// A server may end its reply cleanly when it sees the connection being aborted.

@@ -216,7 +216,7 @@ func TestAStalledDownloadIsResumedOrInterrupted(t *testing.T) {
 	mustSay(t, err, "canceled")
 
 	disk, address := crashfs.New(1), serve(t, stalls(func() {}))
-	internet.patience = 500 * time.Millisecond
+	internet.timeout = 500 * time.Millisecond
 	mustRun(t, disk, Config{Name: "a", Path: address})
 	mustHold(t, disk, "a", data)
 }

@@ -17,8 +17,8 @@ const (
 	uploadGrace = 24 * time.Hour
 	// A pack is rewritten once it is more than 1/rewriteShare dead. So gc copies at most 15 bytes for each that it frees.
 	rewriteShare = 16
-	// gapPatience is the wait for a moment with no Pin. It is short, so that the caller can say what it waits for.
-	gapPatience = 2 * time.Second
+	// gapTimeout is the wait for a moment with no Pin. It is short, so that the caller can say what it waits for.
+	gapTimeout = 2 * time.Second
 )
 
 // ErrPublishing means that Collect did nothing, and is worth repeating.
@@ -108,9 +108,9 @@ func (s *Store) Collect(ctx context.Context, plan Plan) (Report, error) {
 	return c.report, c.sweep(ctx, doomed, live)
 }
 
-// lockToCollect waits up to gapPatience for the content.
+// lockToCollect waits up to gapTimeout for the content.
 func (s *Store) lockToCollect(ctx context.Context, dryRun bool) (release func(), err error) {
-	ctx, cancel := context.WithTimeout(ctx, gapPatience)
+	ctx, cancel := context.WithTimeout(ctx, gapTimeout)
 	defer cancel()
 	if dryRun {
 		return s.Pin(ctx)

@@ -25,8 +25,8 @@ type Config struct {
 	Depth int // reads in flight; 0 means 1
 	// Attach returns the disk's address, as Dial takes it. It is repeated until it succeeds.
 	Attach func(context.Context) (string, error)
-	// Patience is how long to try to attach or connect; 0 means as long as the context lasts.
-	Patience time.Duration
+	// Timeout is how long to try to attach or connect; 0 means as long as the context lasts.
+	Timeout time.Duration
 	// PowerLoss forgives losing unflushed writes when the connection breaks.
 	// Otherwise every acknowledged write must survive.
 	PowerLoss bool

@@ -168,7 +168,7 @@ func TestADiskThatIsNotTheImageIsNotWrittenTo(t *testing.T) {
 
 func TestFailedAndUnansweredReadsFailTheGuest(t *testing.T) {
 	f, config, _ := newFake(t)
-	config.Patience = 100 * time.Millisecond
+	config.Timeout = 100 * time.Millisecond
 	if r := Boot(t.Context(), config, time.Now(), trace.Trace{read(0)}); r.Finished || r.Err() == nil {
 		t.Errorf("with no server: %+v", r)
 	}
@@ -186,7 +186,7 @@ func TestFailedAndUnansweredReadsFailTheGuest(t *testing.T) {
 		}
 	}
 	f.start()
-	config.Patience = 0
+	config.Timeout = 0
 	if r := Boot(ctx, config, time.Now(), trace.Trace{read(0), read(4096)}); r.Finished || r.FailedReads != 1 || r.Reads.Summary().Count != 2 {
 		t.Errorf("with a failing server: %+v", r)
 	}

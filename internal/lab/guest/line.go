@@ -43,7 +43,7 @@ func (l *line) request(ctx context.Context, op trace.Op, data []byte) (answered 
 		l.broke(ctx, client, err)
 		if brokeAt.IsZero() {
 			brokeAt = time.Now()
-		} else if l.outOfPatience(brokeAt) {
+		} else if l.timedOut(brokeAt) {
 			break
 		}
 		retry.Sleep(ctx, retryInterval)
@@ -76,7 +76,7 @@ func (l *line) connect(ctx context.Context) *connection {
 	for since := time.Now(); l.client.Load() == nil && !l.gaveUp && ctx.Err() == nil; {
 		if err := l.dial(ctx); err != nil {
 			l.note(ctx, err)
-			l.gaveUp = l.gaveUp || l.outOfPatience(since)
+			l.gaveUp = l.gaveUp || l.timedOut(since)
 			retry.Sleep(ctx, retryInterval)
 		}
 	}
@@ -88,9 +88,9 @@ func (l *line) connect(ctx context.Context) *connection {
 
 func (l *line) dial(ctx context.Context) error {
 	config := l.guest.config
-	if config.Patience > 0 {
+	if config.Timeout > 0 {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, config.Patience)
+		ctx, cancel = context.WithTimeout(ctx, config.Timeout)
 		defer cancel()
 	}
 	if l.address == "" {
@@ -113,9 +113,9 @@ func (l *line) dial(ctx context.Context) error {
 	return nil
 }
 
-func (l *line) outOfPatience(since time.Time) bool {
-	patience := l.guest.config.Patience
-	return patience > 0 && time.Since(since) >= patience
+func (l *line) timedOut(since time.Time) bool {
+	timeout := l.guest.config.Timeout
+	return timeout > 0 && time.Since(since) >= timeout
 }
 
 func (l *line) note(ctx context.Context, err error) {

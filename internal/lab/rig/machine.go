@@ -192,8 +192,8 @@ func (m *Machine) signal(sig syscall.Signal) *daemon {
 
 // awaitPause follows a SIGSTOP. The daemon runs on until the thread that takes the signal gets a processor, and stops the others.
 func (m *Machine) awaitPause() {
-	const patience = 5 * time.Second // That thread may be stuck on a hung disk.
-	for began := time.Now(); time.Since(began) < patience; time.Sleep(time.Millisecond) {
+	const timeout = 5 * time.Second // That thread may be stuck on a hung disk.
+	for began := time.Now(); time.Since(began) < timeout; time.Sleep(time.Millisecond) {
 		threads, err := procfs.AllThreads(m.PID())
 		if err != nil || slices.ContainsFunc(threads, func(thread procfs.Proc) bool { stat, _ := thread.Stat(); return stat.State == "T" }) {
 			return

@@ -111,15 +111,15 @@ func (g *guest) ask() {
 		}
 	}
 	if len(g.read.Ahead) > 0 {
-		h.sched.Prefetch(piece.Guess, g.read.Ahead, piece.Soon)
+		h.sched.Prefetch(piece.Speculative, g.read.Ahead, piece.Soon)
 	}
 	if len(g.read.Later) > 0 {
-		h.sched.Prefetch(piece.Guess, g.read.Later, piece.Bulk)
+		h.sched.Prefetch(piece.Speculative, g.read.Later, piece.Bulk)
 	}
 	g.Deliver(nil, 0)
 }
 
-// Fail is never called: a simulated host has no end of patience.
+// Fail is never called: a simulated read never times out.
 func (g *guest) Fail() {}
 
 // Deliver counts off one piece of the read in hand.

@@ -2,8 +2,8 @@ package clients
 
 import "time"
 
-// notePatience is how long after a change those who only look wait for the folder to have it.
-const notePatience = 250 * time.Millisecond
+// noteTimeout is how long after a change those who only look wait for the folder to have it.
+const noteTimeout = 250 * time.Millisecond
 
 // note changes the folder, after all earlier changes. It needs s.mu.
 func (s *Set) note(change func()) {
@@ -23,7 +23,7 @@ func (s *Set) unlockAndAwaitNotes() {
 }
 
 func (s *Set) unlockPromptly() {
-	noted, left := s.noted, notePatience-time.Since(s.notedAt)
+	noted, left := s.noted, noteTimeout-time.Since(s.notedAt)
 	s.mu.Unlock()
 	select {
 	case <-noted:

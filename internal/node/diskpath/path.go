@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// patience limits the wait for a folder's lock.
-	patience  = 10 * time.Second
+	// timeout limits the wait for a folder's lock.
+	timeout   = 10 * time.Second
 	lookEvery = 5 * time.Millisecond
 )
 
@@ -143,7 +143,7 @@ func locked(ctx context.Context, path string, change func() error) error {
 		return err
 	}
 	defer folder.Close()
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for {
 		err := syscall.Flock(int(folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)

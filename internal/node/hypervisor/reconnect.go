@@ -16,8 +16,8 @@ import (
 const (
 	// reconnectEvery is how often QEMU dials a vhost-user socket that has closed, unless its user chose otherwise.
 	reconnectEvery = 100 * time.Millisecond
-	// versionPatience is for a QEMU that must be loaded from a slow disk.
-	versionPatience = 10 * time.Second
+	// versionTimeout is for a QEMU that must be loaded from a slow disk.
+	versionTimeout = 10 * time.Second
 )
 
 var (
@@ -63,7 +63,7 @@ func WithReconnection(ctx context.Context, command []string, sockets ...string) 
 
 // versionOf returns a QEMU's major and minor number.
 func versionOf(ctx context.Context, qemu string) ([]int, error) {
-	ctx, cancel := context.WithTimeout(ctx, versionPatience)
+	ctx, cancel := context.WithTimeout(ctx, versionTimeout)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, qemu, "--version")
 	cmd.WaitDelay = time.Second

@@ -37,9 +37,9 @@ func TestTheNodeMakesWayInACgroupThatItsVMsFill(t *testing.T) {
 			}},
 		} {
 			groups := limitedGroups(host.root, host.mounts)
-			k := NewKeeper(limit / 2)
-			k.measure = func() usage { return measure(groups) }
-			if free, _ := k.divide(); free < 0 != c.givesWay || len(groups) != 1 {
+			a := NewAllocator(limit / 2)
+			a.measure = func() usage { return measure(groups) }
+			if free, _ := a.divide(); free < 0 != c.givesWay || len(groups) != 1 {
 				t.Errorf("%s, %+v: in %d limited groups, decoded pieces may take %d bytes more", version, c, len(groups), free)
 			}
 		}

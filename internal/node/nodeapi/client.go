@@ -26,7 +26,7 @@ type Client struct {
 	Data string
 	// Protocol is by default the one of this release's commands. Whoever only watches a node can give "v1", which every release speaks.
 	Protocol string
-	patience time.Duration // 0 = Patience
+	timeout  time.Duration // 0 = Timeout
 }
 
 // Status implements Node.

@@ -57,7 +57,7 @@ func (s *fakeSwarm) Get(ctx context.Context, ref piece.Ref, need piece.Need) ([]
 func (s *fakeSwarm) Prefetch(tag uint64, refs []piece.Ref, u piece.Urgency) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if tag&piece.Guess != 0 {
+	if tag&piece.Speculative != 0 {
 		s.guesses += len(refs)
 	}
 	s.queued[u] = append(s.queued[u], refs...)

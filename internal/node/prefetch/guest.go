@@ -46,7 +46,7 @@ type Guest struct {
 // Guest starts following a new guest.
 func (m *Image) Guest() *Guest {
 	now := time.Now()
-	g := &Guest{image: m, tag: tags.Add(1) | piece.Guess, id: rand.Uint64(), attached: now, lastNew: now}
+	g := &Guest{image: m, tag: tags.Add(1) | piece.Speculative, id: rand.Uint64(), attached: now, lastNew: now}
 	raise(m.inUse)
 	raise(m.attached)
 	return g
@@ -71,8 +71,8 @@ func (g *Guest) touch(e index.Entry) (outgrown bool) {
 	g.ahead.note(planned)
 	if !planned && !g.followFarm(e) {
 		near, far, sure := g.ahead.next(e)
-		g.guess(g.piecesOf(g.batch[:0], near), piece.Soon)
-		g.guess(g.piecesOf(g.batch[:0], far), piece.Bulk)
+		g.speculate(g.piecesOf(g.batch[:0], near), piece.Soon)
+		g.speculate(g.piecesOf(g.batch[:0], far), piece.Bulk)
 		if batch := g.piecesOf(g.batch[:0], sure); len(batch) > 0 {
 			g.image.Decode(batch, piece.Soon)
 		}
@@ -105,8 +105,8 @@ func (g *Guest) prepare(batch []piece.Ref) {
 	}
 }
 
-// guess fetches pieces without decoding them, since many will not be read.
-func (g *Guest) guess(batch []piece.Ref, u piece.Urgency) {
+// speculate fetches pieces without decoding them, since many will not be read.
+func (g *Guest) speculate(batch []piece.Ref, u piece.Urgency) {
 	g.batch = within(batch, g.image.lead())
 	if len(g.batch) > 0 {
 		g.image.Swarm.Prefetch(g.tag, g.batch, u)

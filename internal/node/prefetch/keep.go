@@ -22,8 +22,8 @@ const (
 // ErrNotKept means that a host's cache dropped pieces as fast as they were fetched.
 var ErrNotKept = errors.New("the cache does not keep what it fetches: check that its disk works and has room")
 
-// Keeper is a swarm that can say what has reached the host's disk.
-type Keeper interface {
+// DurableSwarm is a swarm that can say what has reached the host's disk.
+type DurableSwarm interface {
 	Swarm
 	// Kept reports whether the cache lists a piece, and whether that would outlast a power loss.
 	Kept(name piece.Name) (listed, durable bool)
@@ -41,11 +41,11 @@ type cacheError struct{ error }
 func (e cacheError) Unwrap() error { return e.error }
 
 // Keep returns when all of some pieces are on the host's disk at once. It fetches those that are missing.
-func Keep(ctx context.Context, host Keeper, refs []piece.Ref, u piece.Urgency) error {
+func Keep(ctx context.Context, host DurableSwarm, refs []piece.Ref, u piece.Urgency) error {
 	return watchingCache(ctx, host, func(ctx context.Context) error { return keep(ctx, host, refs, u) })
 }
 
-func keep(ctx context.Context, host Keeper, refs []piece.Ref, u piece.Urgency) error {
+func keep(ctx context.Context, host DurableSwarm, refs []piece.Ref, u piece.Urgency) error {
 	isLost := func(ref piece.Ref) bool { listed, _ := host.Kept(ref.Name); return !listed }
 	for range keepTries {
 		if err := getAll(ctx, host, refs, u); err != nil {
@@ -64,7 +64,7 @@ func keep(ctx context.Context, host Keeper, refs []piece.Ref, u piece.Urgency) e
 }
 
 // awaitDisk returns when a piece is durable, or has left the cache.
-func awaitDisk(ctx context.Context, host Keeper, name piece.Name) error {
+func awaitDisk(ctx context.Context, host DurableSwarm, name piece.Name) error {
 	for {
 		if listed, durable := host.Kept(name); durable || !listed {
 			return nil
@@ -76,7 +76,7 @@ func awaitDisk(ctx context.Context, host Keeper, name piece.Name) error {
 }
 
 // watchingCache runs work, and ends it if the cache's disk stops working: idle fetches would wait for that for ever.
-func watchingCache(ctx context.Context, host Keeper, work func(context.Context) error) error {
+func watchingCache(ctx context.Context, host DurableSwarm, work func(context.Context) error) error {
 	var fault error
 	var watcher sync.WaitGroup
 	ctx, cancel := context.WithCancel(ctx)

@@ -122,7 +122,7 @@ func (l *learner) adopt(ctx context.Context, news profile.News) error {
 	l.known.Hot += uint32(len(hot))
 	hot = within(hot, l.lead())
 	if len(hot) > 0 {
-		l.Swarm.Prefetch(l.tag|piece.Guess, hot, piece.Bulk)
+		l.Swarm.Prefetch(l.tag|piece.Speculative, hot, piece.Bulk)
 	}
 	return nil
 }

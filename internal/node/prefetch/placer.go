@@ -33,7 +33,7 @@ type Release struct {
 
 // PlacerConfig describes a host.
 type PlacerConfig struct {
-	Swarm      Keeper
+	Swarm      DurableSwarm
 	CacheLimit int64
 	Calm       *Calm
 	// Plan returns the head of an image's latest plan, or zero.

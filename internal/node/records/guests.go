@@ -10,8 +10,8 @@ import (
 	"swarmboot/internal/platform/vfs"
 )
 
-// guestPatience bounds how long a guest's new file waits for the node to use what it has freed.
-const guestPatience = time.Second
+// guestTimeout bounds how long a guest's new file waits for the node to use what it has freed.
+const guestTimeout = time.Second
 
 // ForGuests returns a view of disk whose new files take neither what the node has freed for itself, nor what its half of the reserve lacks.
 func (r *Reserve) ForGuests(disk vfs.FS) vfs.FS { return guestFiles{disk, r} }
@@ -40,7 +40,7 @@ func (g guestFiles) MkdirAll(path string, perm fs.FileMode) error {
 // giveWay fails for a path that is not there if the reserve could make no file either, since trying might take an inode freed just now.
 func (g guestFiles) giveWay(path string) error {
 	err := g.reserve.refillTo(nodesParts)
-	for began := time.Now(); errors.Is(err, errSpending) && time.Since(began) < guestPatience; err = g.reserve.refillTo(nodesParts) {
+	for began := time.Now(); errors.Is(err, errSpending) && time.Since(began) < guestTimeout; err = g.reserve.refillTo(nodesParts) {
 		time.Sleep(time.Millisecond)
 	}
 	if !errors.Is(err, errNoFile) || !vfs.NoRoom(err) {

@@ -19,9 +19,9 @@ import (
 )
 
 const (
-	// verdictPatience outlasts the origin's next look at its store, and an election.
-	verdictPatience = 10 * time.Second
-	verdictPause    = 20 * time.Millisecond
+	// verdictTimeout outlasts the origin's next look at its store, and an election.
+	verdictTimeout = 10 * time.Second
+	verdictPause   = 20 * time.Millisecond
 )
 
 // Folder is a store's folder. It is a publish.Catalogue, and each call reads it anew.
@@ -115,7 +115,7 @@ func (f Folder) Propose(record store.Record) (_ store.Record, agreed bool, err e
 
 // Await returns a proposal as the log has bound it, in a farm of several members.
 func (f Folder) Await(ctx context.Context, record store.Record) (store.Record, error) {
-	ctx, cancel := context.WithTimeout(ctx, verdictPatience)
+	ctx, cancel := context.WithTimeout(ctx, verdictTimeout)
 	defer cancel()
 	for {
 		s, err := f.read()

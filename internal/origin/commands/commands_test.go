@@ -23,7 +23,7 @@ import (
 
 func TestMain(m *testing.M) { os.Exit(rigtest.Main{M: m}.Run()) }
 
-var patience = poll.Wait{Limit: time.Minute, Every: 50 * time.Millisecond}
+var timeout = poll.Wait{Limit: time.Minute, Every: 50 * time.Millisecond}
 
 type operator struct {
 	*testing.T
@@ -51,7 +51,7 @@ func (o operator) expect(wantCode int, wantText string, args ...string) {
 
 func (o operator) await(what string, ok func([]originapi.Listing) bool) {
 	o.Helper()
-	patience.Until(o, what, func() bool {
+	timeout.Until(o, what, func() bool {
 		var listings []originapi.Listing
 		stdout, _, code := o.run("images", "--json")
 		return code == 0 && json.Unmarshal([]byte(stdout), &listings) == nil && ok(listings)
@@ -111,13 +111,13 @@ func TestOperatorsDay(t *testing.T) {
 	o.expect(0, "still in use", "gc")
 	must.Pass(o, o.Up(t.Context()))
 	o.wantDisk(uri, firstData)
-	patience.Until(o, "an origin knows that the host is back", func() bool {
+	timeout.Until(o, "an origin knows that the host is back", func() bool {
 		_, stderr, _ := o.run("forget", host.Addr)
 		return !strings.Contains(stderr, "has VMs")
 	})
 	o.expect(1, "is up", "forget", host.Addr)
 	must.Pass(o, o.Hosts.Stop())
-	patience.Until(o, "the origins see the connections close", func() bool { _, _, code := o.run("forget", host.Addr, "--force"); return code == 0 })
+	timeout.Until(o, "the origins see the connections close", func() bool { _, _, code := o.run("forget", host.Addr, "--force"); return code == 0 })
 	o.expect(0, `"trash":[{"image":"rc1"`, "gc", "--json") // the host and the origins have restarted
 	o.expect(0, `"images":["rc1"]`, "gc", "--json", "--grace", "0")
 

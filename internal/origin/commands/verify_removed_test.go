@@ -30,7 +30,7 @@ func TestVerifyPassesARemovedImageOnlyOnceTheFarmKeepsNoneOfIt(t *testing.T) {
 
 	o.expect(0, "", "detach", "vm", "--data", o.Hosts[0].Data)
 	record := filepath.Join(store, "images", "rc.json")
-	patience.Until(t, "verify passes the freed image", func() bool {
+	timeout.Until(t, "verify passes the freed image", func() bool {
 		o.expect(0, "", "gc", "--grace", "0")
 		must.Pass(t, os.Remove(record), os.WriteFile(record, []byte("damaged"), 0o644))
 		stdout, _, code := o.run("verify", "--store", store)

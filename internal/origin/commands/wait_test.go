@@ -24,7 +24,7 @@ func (o operator) waiter(args ...string) func(wantCode int, wantText string) str
 		defer close(ended)
 		stdout, stderr, code = o.run(append([]string{args[0], "--wait", "1h", "--data", o.Hosts[0].Data}, args[1:]...)...)
 	}()
-	patience.Until(o, "the node waits", func() bool { return waiting() > before })
+	timeout.Until(o, "the node waits", func() bool { return waiting() > before })
 	return func(wantCode int, wantText string) string {
 		o.Helper()
 		<-ended
@@ -90,7 +90,7 @@ func TestASignalEndsAWaitWithoutBlamingTheNode(t *testing.T) {
 	command := exec.CommandContext(t.Context(), rigtest.Binary(t), "run", "never", "--wait", "1h", "--data", o.Hosts[0].Data, "--", "true")
 	command.Stderr = &stderr
 	must.Pass(t, command.Start())
-	patience.Until(t, "the node waits", func() bool { return strings.Contains(o.Hosts[0].Log(), "waiting for an image") })
+	timeout.Until(t, "the node waits", func() bool { return strings.Contains(o.Hosts[0].Log(), "waiting for an image") })
 	must.Pass(t, command.Process.Signal(syscall.SIGTERM))
 	err := command.Wait()
 	if said := stderr.String(); command.ProcessState.ExitCode() != 75 || !strings.Contains(said, "stopped waiting") || strings.Contains(said, "node") {
@@ -107,7 +107,7 @@ func TestAWaitOutlastsRestarts(t *testing.T) {
 		path, want := o.image(byte(i))
 		attached := o.waiter("attach", name, "--vm", name)
 		must.Pass(t, restarted.Kill(), o.Up(t.Context()))
-		patience.Until(t, "the origins take the image", func() bool { _, _, code := o.run("publish", path, "--name", name); return code == 0 })
+		timeout.Until(t, "the origins take the image", func() bool { _, _, code := o.run("publish", path, "--name", name); return code == 0 })
 		o.wantDisk(attached(0, ""), want)
 	}
 }

@@ -18,7 +18,7 @@ import (
 
 const (
 	tailEntries = 64
-	patience    = 5 * time.Second
+	timeout     = 5 * time.Second
 	forceAfter  = 2500 * time.Millisecond // longer than an election
 	closeWait   = time.Second
 )
@@ -98,7 +98,7 @@ func Open(config Config) (*Council, error) {
 	}
 	c.member, err = member.Start(member.Config{
 		Peers: config.Peers, Machine: config.Machine, Seed: config.Seed, Found: config.Found, Logger: config.Log,
-		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Tail: tailEntries, Patience: patience,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Tail: tailEntries, Timeout: timeout,
 	}, saved, damage)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", config.Dir, err)

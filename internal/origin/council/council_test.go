@@ -169,7 +169,7 @@ func TestThreeOutliveTheirLeader(t *testing.T) {
 	var readers sync.WaitGroup
 	for i := range 2000 {
 		readers.Go(func() {
-			if o := f.get(names[1+i%2]); o.Read(within(t, patience), touching("tag")) != nil || o.get("tag") != "1" {
+			if o := f.get(names[1+i%2]); o.Read(within(t, timeout), touching("tag")) != nil || o.get("tag") != "1" {
 				t.Error("a read failed")
 			}
 		})
@@ -190,7 +190,7 @@ func TestForgettingEitherOfAPair(t *testing.T) {
 			f.startAll("a", "b")
 			names := f.roles("a", "b")
 			gone, stays := names[role], names[1-role]
-			if err := f.get(stays).Forget(within(t, patience), gone, false); err != nil {
+			if err := f.get(stays).Forget(within(t, timeout), gone, false); err != nil {
 				t.Fatal(err)
 			}
 			f.get(stays).set("tag=1")
@@ -223,10 +223,10 @@ func TestForgettingWithNoMajorityNeedsForce(t *testing.T) {
 			left := prepare(f)
 			a := f.get("a")
 			expectRefusal(t, a.Forget(within(t, briefly), "z", false), "")
-			if err := a.Forget(within(t, patience), "typo", true); err == nil || errors.Is(err, council.ErrUnknown) {
+			if err := a.Forget(within(t, timeout), "typo", true); err == nil || errors.Is(err, council.ErrUnknown) {
 				t.Fatalf("forgetting a stranger gave %v", err)
 			}
-			if err := a.Forget(within(t, patience), "z", true); err != nil {
+			if err := a.Forget(within(t, timeout), "z", true); err != nil {
 				t.Fatal(err)
 			}
 			f.awaitVoters(left...)

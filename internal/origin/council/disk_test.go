@@ -62,7 +62,7 @@ func TestOneOrTwoReadOnBadDisksAndRefuseChanges(t *testing.T) {
 					if fault == nil {
 						_, err := a.Propose(within(t, briefly), []byte("tag=2"))
 						expectRefusal(t, err, "")
-					} else if _, err := a.Propose(within(t, patience), []byte("tag=2")); !errors.Is(err, council.ErrNoMajority) {
+					} else if _, err := a.Propose(within(t, timeout), []byte("tag=2")); !errors.Is(err, council.ErrNoMajority) {
 						t.Fatal(err)
 					}
 					f.awaitProblem("a", "cannot save")
@@ -83,7 +83,7 @@ func TestARefusalNamesTheOtherMembersDiskError(t *testing.T) {
 	f.startAll("a", "b")
 	f.get("a").set("tag=1")
 	spoil(t, f.disk("b"), syscall.EROFS)
-	_, err := f.get("a").Propose(within(t, patience), []byte("tag=2"))
+	_, err := f.get("a").Propose(within(t, timeout), []byte("tag=2"))
 	expectRefusal(t, err, "read-only file system")
 	if pending := f.get("a").Pending(); pending != nil {
 		t.Errorf("%q waits in the log", pending)

@@ -17,8 +17,8 @@ import (
 	"swarmboot/internal/platform/vfs/crashfs"
 )
 
-// patience bounds waits for what must happen. It is long, since the machine may be busy.
-const patience = 30 * time.Second
+// timeout bounds waits for what must happen. It is long, since the machine may be busy.
+const timeout = 30 * time.Second
 
 // words is a Machine whose commands are "word=value".
 type words struct {
@@ -187,7 +187,7 @@ func (f *farm) pause(name string, paused bool) {
 
 func (f *farm) await(what string, holds func() bool) {
 	f.t.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(2 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); !holds(); time.Sleep(2 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			for name, o := range f.running {
 				f.t.Logf("%s: %+v", name, o.Status())
@@ -240,7 +240,7 @@ func touching(word string) func([]byte) bool {
 
 func (o *origin) set(command string) {
 	o.t.Helper()
-	if result, err := o.Propose(within(o.t, patience), []byte(command)); err != nil || string(result) != command {
+	if result, err := o.Propose(within(o.t, timeout), []byte(command)); err != nil || string(result) != command {
 		o.t.Fatalf("proposing %s gave %q, %v", command, result, err)
 	}
 }
@@ -249,7 +249,7 @@ func (o *origin) set(command string) {
 func (o *origin) expect(command string) {
 	o.t.Helper()
 	word, value, _ := strings.Cut(command, "=")
-	if err := o.Read(within(o.t, patience), touching(word)); err != nil || o.get(word) != value {
+	if err := o.Read(within(o.t, timeout), touching(word)); err != nil || o.get(word) != value {
 		o.t.Fatalf("want %s, and read %q, %v", command, o.get(word), err)
 	}
 }

@@ -20,9 +20,9 @@ const PathChange = "/change"
 const (
 	// lateTries outlasts a burst of other commands on the same tag.
 	lateTries = 100
-	// settlePatience is how long a command whose answer was lost keeps asking. It outlasts an origin's restart.
-	settlePatience = 20 * time.Second
-	settlePause    = 100 * time.Millisecond
+	// settleTimeout is how long a command whose answer was lost keeps asking. It outlasts an origin's restart.
+	settleTimeout = 20 * time.Second
+	settlePause   = 100 * time.Millisecond
 	// answerGrace is how long an interrupted command still waits for an answer that is on its way.
 	answerGrace = time.Second
 )
@@ -80,7 +80,7 @@ func (q Quorum) settle(ctx context.Context, first string, command catalog.Comman
 		}
 		if lost == nil {
 			return catalog.Outcome{}, failures
-		} else if time.Since(began) > settlePatience || !retry.Sleep(ctx, settlePause) {
+		} else if time.Since(began) > settleTimeout || !retry.Sleep(ctx, settlePause) {
 			return catalog.Outcome{}, retry.Later(fmt.Errorf("%w, and the same command settles it: %s", ErrUnknown, lost.Error()))
 		}
 	}

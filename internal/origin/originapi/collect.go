@@ -22,8 +22,8 @@ const (
 )
 
 const (
-	// collectPatience is how long gc waits for a moment with no publish. It outlasts a large one, and ends before a timer's next gc.
-	collectPatience = 10 * time.Minute
+	// collectTimeout is how long gc waits for a moment with no publish. It outlasts a large one, and ends before a timer's next gc.
+	collectTimeout = 10 * time.Minute
 	// DefaultKeepTagged is how far a tag can be rolled back after a gc.
 	DefaultKeepTagged = 3
 )
@@ -203,8 +203,8 @@ func (c *collector) collectEach(ctx context.Context, request Collection) (map[st
 			switch {
 			case !errors.Is(err, ErrBusy):
 				return report, err
-			case time.Since(began) > collectPatience:
-				return report, retry.Later(fmt.Errorf("gave up after %v: %w", collectPatience, err))
+			case time.Since(began) > collectTimeout:
+				return report, retry.Later(fmt.Errorf("gave up after %v: %w", collectTimeout, err))
 			case first:
 				c.waiting(err)
 			}

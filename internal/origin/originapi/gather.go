@@ -28,11 +28,11 @@ type grace struct {
 }
 
 // gather calls every origin at once, and returns the outcomes so far, in the origins' order, once all
-// are in or once the last of the successes that it needs is patience(reply) old.
+// are in or once the last of the successes that it needs is timeout(reply) old.
 // One origin's verdict is final. The other calls go on by themselves.
 // An origin that says to try later is asked again meanwhile, so that one which hangs cannot hide another's recovery.
 func gather[Reply any](ctx context.Context, c *Client, path string, request any, need int,
-	patience func(Reply) grace) ([]outcome[Reply], error) {
+	timeout func(Reply) grace) ([]outcome[Reply], error) {
 	arrivals := make(chan outcome[Reply], len(c.origins))
 	gathering, stop := context.WithCancel(ctx)
 	defer stop()
@@ -69,7 +69,7 @@ func gather[Reply any](ctx context.Context, c *Client, path string, request any,
 			if arrived.err == nil {
 				need--
 				if need == 0 {
-					wait = patience(arrived.reply)
+					wait = timeout(arrived.reply)
 					enough = time.After(wait.Duration)
 				}
 			}

@@ -53,12 +53,12 @@ func (c *Client) Confirm(ctx context.Context, question Confirmation) (Answer, er
 // A connection on which the reply does not begin in time is closed, since after a cut TCP may wait as long again before it resends.
 // A dial that is slow goes on, for the next call.
 func (c *Client) Council(ctx context.Context, message []byte) ([]byte, error) {
-	const patience, slowestRate = 3 * time.Second, 250_000 // bytes a second
+	const timeout, slowestRate = 3 * time.Second, 250_000 // bytes a second
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var used net.Conn
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { used = info.Conn }})
-	silent := time.AfterFunc(patience+time.Duration(len(message))*time.Second/slowestRate, cancel)
+	silent := time.AfterFunc(timeout+time.Duration(len(message))*time.Second/slowestRate, cancel)
 	body, err := c.post(ctx, c.origins[0], PathCouncil, bytes.NewReader(message))
 	if late := !silent.Stop(); err != nil {
 		if conn, ok := used.(*tls.Conn); ok && late {

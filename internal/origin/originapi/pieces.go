@@ -22,8 +22,8 @@ const (
 	PieceHeader = len(piece.Name{}) + 4
 	// commitBytes is how much of a stream the receiver's death can cost.
 	commitBytes = 512 << 20
-	// shareBytes is how much of a stream is read, or handed to a verifier, at once. Each hand-over wakes a thread.
-	shareBytes = 512 << 10
+	// verifyBatchBytes is how much of a stream is read, or handed to a verifier, at once. Each hand-over wakes a thread.
+	verifyBatchBytes = 512 << 10
 )
 
 // AppendPiece adds to a stream of pieces: the name, the length in four big-endian bytes, and the stored bytes.
@@ -52,7 +52,7 @@ func readPiece(r io.Reader, buf *[piece.MaxStored]byte) (name piece.Name, stored
 // StorePieces verifies a stream of pieces and stores them durably. What arrived before an error is kept.
 // Unless it is nil, see is shown each piece in turn, before it is verified. The tally is store.Writer's.
 func StorePieces(st *store.Store, stream io.Reader, see func(piece.Name, []byte)) (tally uint64, err error) {
-	stream = bufio.NewReaderSize(stream, shareBytes)
+	stream = bufio.NewReaderSize(stream, verifyBatchBytes)
 	var committing errgroup.Group // one writer, while the next receives
 	for ended := false; !ended && err == nil; {
 		var writer *store.Writer
@@ -67,19 +67,19 @@ func StorePieces(st *store.Store, stream io.Reader, see func(piece.Name, []byte)
 	return tally, cmp.Or(err, committing.Wait())
 }
 
-// A share is some pieces for one verifier.
-type share struct {
+// A verifyBatch is some pieces for one verifier.
+type verifyBatch struct {
 	names  []piece.Name
 	pieces [][]byte // parts of data
-	data   [shareBytes + piece.MaxStored]byte
+	data   [verifyBatchBytes + piece.MaxStored]byte
 }
 
-var shares = sync.Pool{New: func() any { return new(share) }}
+var verifyBatches = sync.Pool{New: func() any { return new(verifyBatch) }}
 
-// fill returns the bytes that it read. After an error, the share has the pieces that came before it.
-func (s *share) fill(stream io.Reader) (size int, err error) {
+// fill returns the bytes that it read. After an error, the batch has the pieces that came before it.
+func (s *verifyBatch) fill(stream io.Reader) (size int, err error) {
 	s.names, s.pieces = s.names[:0], s.pieces[:0]
-	for size < shareBytes {
+	for size < verifyBatchBytes {
 		name, stored, err := readPiece(stream, (*[piece.MaxStored]byte)(s.data[size:]))
 		if err != nil {
 			return size, err
@@ -89,7 +89,7 @@ func (s *share) fill(stream io.Reader) (size int, err error) {
 	return size, nil
 }
 
-func (s *share) addTo(writer *store.Writer) error {
+func (s *verifyBatch) addTo(writer *store.Writer) error {
 	for i, name := range s.names {
 		if err := writer.Add(name, s.pieces[i]); err != nil {
 			return err
@@ -103,13 +103,13 @@ func receive(writer *store.Writer, stream io.Reader, see func(piece.Name, []byte
 	adding, failed := errgroup.WithContext(context.Background())
 	adding.SetLimit(max(2, runtime.GOMAXPROCS(0)/2)) // one stream leaves cores for guests
 	for bytes := 0; bytes < commitBytes && failed.Err() == nil; {
-		s := shares.Get().(*share)
+		s := verifyBatches.Get().(*verifyBatch)
 		size, err := s.fill(stream)
 		for i := 0; see != nil && i < len(s.names); i++ {
 			see(s.names[i], s.pieces[i])
 		}
 		adding.Go(func() error {
-			defer shares.Put(s)
+			defer verifyBatches.Put(s)
 			return s.addTo(writer)
 		})
 		bytes += size

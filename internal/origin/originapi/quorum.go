@@ -23,8 +23,8 @@ const (
 const (
 	// quorumGrace is how long a command that has enough origins waits for the rest.
 	quorumGrace = time.Second
-	// joinPatience is how long an origin that has just started gets to enter the log.
-	joinPatience = 3 * time.Second
+	// joinTimeout is how long an origin that has just started gets to enter the log.
+	joinTimeout = 3 * time.Second
 )
 
 // Purpose is what an origin must know of a command before it begins.
@@ -162,7 +162,7 @@ func (q Quorum) meet(ctx context.Context) (Meeting, error) {
 		}
 		m := Meeting{outcomes[first].reply, outcomes[first].origin}
 		err = q.checkMembers(ctx, m)
-		if !errors.Is(err, errStranger) || time.Since(began) > joinPatience || !retry.Sleep(ctx, 50*time.Millisecond) {
+		if !errors.Is(err, errStranger) || time.Since(began) > joinTimeout || !retry.Sleep(ctx, 50*time.Millisecond) {
 			return m, err
 		}
 		now, _ := askEach[Identity](ctx, q.Client, PathIdentify, Purpose{}) // one that fails stays as it was

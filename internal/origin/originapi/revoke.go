@@ -20,9 +20,9 @@ const (
 )
 
 const (
-	// revokePatience is how long Revoke waits for members and hosts to confirm.
-	revokePatience = 5 * time.Second
-	revokePause    = 25 * time.Millisecond
+	// revokeTimeout is how long Revoke waits for members and hosts to confirm.
+	revokeTimeout = 5 * time.Second
+	revokePause   = 25 * time.Millisecond
 )
 
 // RevocationOffer is one side of an exchange, after which both sides have the union.
@@ -139,7 +139,7 @@ func (s keySurvey) checkEveryFarm(v keys.Revocation) error {
 
 // deliver fails unless a member saves a revocation in time. It returns early once the member's hosts have all confirmed.
 func (c *Client) deliver(ctx context.Context, member string, v keys.Revocation) (last KeyUse, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, revokePatience)
+	ctx, cancel := context.WithTimeout(ctx, revokeTimeout)
 	defer cancel()
 	for {
 		_, offerErr := call[[]keys.Revocation](ctx, c, member, PathRevocations, RevocationOffer{Revocations: []keys.Revocation{v}})

@@ -24,8 +24,8 @@ const (
 	// leaverGrace follows a host's leaving during a wait. In that time it returns, if it was the origin that stalled,
 	// or the others report that their shares have grown.
 	leaverGrace = 10 * time.Second
-	// WarmPatience is how long a wait lasts while no host gets any further.
-	WarmPatience = 10 * time.Minute
+	// WarmTimeout is how long a wait lasts while no host gets any further.
+	WarmTimeout = 10 * time.Minute
 	// shortestRun tells a node that has restarted from one that keeps doing so.
 	shortestRun = time.Minute
 	// warmRounds is how many orders a wait gives to hosts that keep needing another.
@@ -85,7 +85,7 @@ type Warming struct {
 	Image   string            `json:"image"`
 	Digest  string            `json:"digest"`
 	Done    bool              `json:"done"`              // no host is left to wait for
-	GaveUp  bool              `json:"gave_up,omitempty"` // no host got any further for WarmPatience
+	GaveUp  bool              `json:"gave_up,omitempty"` // no host got any further for WarmTimeout
 	Warm    int               `json:"warm"`
 	Pending []string          `json:"pending"`
 	Absent  []string          `json:"absent"`
@@ -151,7 +151,7 @@ func awaitOrder(ctx context.Context, order WarmOrder, wait func(Warming) bool, g
 // headway notices a wait that would never end. A host that keeps restarting makes none, and nor do hosts that keep arriving.
 type headway struct {
 	began, last time.Time
-	hosts       map[string]hostHeadway // those that came within WarmPatience
+	hosts       map[string]hostHeadway // those that came within WarmTimeout
 }
 
 type hostHeadway struct {
@@ -162,7 +162,7 @@ type hostHeadway struct {
 func (h *headway) stalled(hosts map[string]WarmOutcome) bool {
 	for addr, host := range hosts {
 		seen, known := h.hosts[addr]
-		if !known && time.Since(h.began) > WarmPatience {
+		if !known && time.Since(h.began) > WarmTimeout {
 			continue
 		}
 		if host.Progress > 0 && host.Progress < seen.latest { // its node counts anew
@@ -177,7 +177,7 @@ func (h *headway) stalled(hosts map[string]WarmOutcome) bool {
 		seen.latest, seen.best = cmp.Or(host.Progress, seen.latest), max(seen.best, host.Progress)
 		h.hosts[addr] = seen
 	}
-	return time.Since(h.last) > WarmPatience
+	return time.Since(h.last) > WarmTimeout
 }
 
 func sumUp(order WarmOrder, outcomes []outcome[WarmProgress]) (Warming, error) {

@@ -19,21 +19,21 @@ import (
 // The period is also the longest that processors stay awake for nothing.
 const busyRequests, period = 50, 100 * time.Millisecond
 
-// Keeper holds idle processors out of deep sleep while requests come fast. The kernel does the waiting, in its idle loop,
+// SleepInhibitor holds idle processors out of deep sleep while requests come fast. The kernel does the waiting, in its idle loop,
 // so no task loses time to it. Nothing runs while no requests come.
-type Keeper struct {
+type SleepInhibitor struct {
 	requests atomic.Int64  // in this period
 	enough   chan struct{} // has a token once they have reached busyRequests
 }
 
-// New returns a keeper that does nothing until Run.
-func New() *Keeper { return &Keeper{enough: make(chan struct{}, 1)} }
+// New returns an inhibitor that does nothing until Run.
+func New() *SleepInhibitor { return &SleepInhibitor{enough: make(chan struct{}, 1)} }
 
 // Count notes one request. It never blocks.
-func (k *Keeper) Count() {
-	if k.requests.Add(1) == busyRequests {
+func (s *SleepInhibitor) Count() {
+	if s.requests.Add(1) == busyRequests {
 		select {
-		case k.enough <- struct{}{}:
+		case s.enough <- struct{}{}:
 		default:
 		}
 	}
@@ -41,14 +41,14 @@ func (k *Keeper) Count() {
 
 // Run returns when ctx ends, or when hold fails. While starved reports true, it leaves idle processors to sleep:
 // they are of no use to this process then, and may share a core or a quota with those that are.
-func (k *Keeper) Run(ctx context.Context, hold func() (io.Closer, error), starved func() bool, log *slog.Logger) {
+func (s *SleepInhibitor) Run(ctx context.Context, hold func() (io.Closer, error), starved func() bool, log *slog.Logger) {
 	for {
-		k.requests.Store(0)
+		s.requests.Store(0)
 		since := time.Now()
 		select {
 		case <-ctx.Done():
 			return
-		case <-k.enough:
+		case <-s.enough:
 		}
 		if time.Since(since) > period || starved() {
 			continue
@@ -59,12 +59,12 @@ func (k *Keeper) Run(ctx context.Context, hold func() (io.Closer, error), starve
 			return
 		}
 		for busy := true; busy; {
-			k.requests.Store(0)
-			busy = retry.Sleep(ctx, period) && k.requests.Load() >= busyRequests && !starved()
+			s.requests.Store(0)
+			busy = retry.Sleep(ctx, period) && s.requests.Load() >= busyRequests && !starved()
 		}
 		held.Close()
 		select {
-		case <-k.enough: // from a period that is over
+		case <-s.enough: // from a period that is over
 		default:
 		}
 	}

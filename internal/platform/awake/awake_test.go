@@ -17,7 +17,7 @@ import (
 )
 
 type machine struct {
-	*Keeper
+	*SleepInhibitor
 	held, starved atomic.Bool
 	holds         atomic.Int32
 	refusal       error
@@ -48,7 +48,7 @@ func (m *machine) after(perSecond int, while time.Duration) bool {
 func TestProcessorsAreHeldOnlyWhileRequestsComeFastAndTheNodeIsNotStarved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
-		m := &machine{Keeper: New()}
+		m := &machine{SleepInhibitor: New()}
 		go m.run(ctx)
 		for _, step := range []struct {
 			what      string
@@ -82,7 +82,7 @@ func TestProcessorsAreHeldOnlyWhileRequestsComeFastAndTheNodeIsNotStarved(t *tes
 
 func TestARefusalIsFinalAndBlocksNoRequest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		m := &machine{Keeper: New(), refusal: os.ErrPermission}
+		m := &machine{SleepInhibitor: New(), refusal: os.ErrPermission}
 		go m.run(t.Context())
 		if m.after(3000, time.Second) || m.holds.Load() != 1 {
 			t.Fatalf("asked %d times, want once", m.holds.Load())

@@ -18,9 +18,9 @@ import (
 const (
 	probeFile   = "probe"
 	probePeriod = 3 * time.Second
-	// probePatience is how long a probe may take before the disk counts as hung.
-	probePatience = 10 * time.Second
-	minFree       = 4 << 20
+	// probeTimeout is how long a probe may take before the disk counts as hung.
+	probeTimeout = 10 * time.Second
+	minFree      = 4 << 20
 	// minInodes is about what one disk or one publish takes.
 	minInodes = 16
 )
@@ -65,7 +65,7 @@ func (d *Disk) Hung() error {
 }
 
 func (d *Disk) hung() error {
-	if !d.began.IsZero() && time.Since(d.began) > probePatience {
+	if !d.began.IsZero() && time.Since(d.began) > probeTimeout {
 		return fmt.Errorf("the disk of %s does not answer", d.Dir)
 	}
 	return nil

@@ -41,7 +41,7 @@ func TestADisksProblemsComeAndGo(t *testing.T) {
 		go disk.Run(ctx)
 		expect := func(want string) {
 			t.Helper()
-			time.Sleep(2 * probePatience)
+			time.Sleep(2 * probeTimeout)
 			if _, problem := disk.State(); !strings.Contains(fmt.Sprint(problem), want) {
 				t.Errorf("got %v, want %s", problem, want)
 			}

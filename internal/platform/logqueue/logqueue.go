@@ -12,7 +12,7 @@ const (
 	// maxBytes of lines wait for a reader that is behind. Later ones are dropped.
 	maxBytes = 1 << 20
 	// A line with none before it is waited for this long. So a reader that keeps up has it before its writer goes on, or crashes.
-	linePatience = 50 * time.Millisecond
+	lineTimeout = 50 * time.Millisecond
 )
 
 // Queue is a writer of whole lines that never fails, and never waits for longer than a moment.
@@ -39,7 +39,7 @@ func New(out io.Writer, onDropped func(lines int)) *Queue {
 func (q *Queue) Write(p []byte) (int, error) {
 	if first, done := q.add(p); first {
 		go q.drain()
-		await(done, linePatience)
+		await(done, lineTimeout)
 	}
 	return len(p), nil
 }
@@ -97,19 +97,19 @@ func (q *Queue) oldest() (line, bool) {
 	return q.lines[0], true
 }
 
-// Flush waits until the queue is empty, but no longer than patience.
-func (q *Queue) Flush(patience time.Duration) {
-	deadline := time.Now().Add(patience)
+// Flush waits until the queue is empty, but no longer than timeout.
+func (q *Queue) Flush(timeout time.Duration) {
+	deadline := time.Now().Add(timeout)
 	for oldest, ok := q.oldest(); ok && await(oldest.done, time.Until(deadline)); {
 		oldest, ok = q.oldest()
 	}
 }
 
-func await(done <-chan struct{}, patience time.Duration) bool {
+func await(done <-chan struct{}, timeout time.Duration) bool {
 	select {
 	case <-done:
 		return true
-	case <-time.After(patience):
+	case <-time.After(timeout):
 		return false
 	}
 }

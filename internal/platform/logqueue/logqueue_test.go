@@ -37,7 +37,7 @@ func TestAStalledReaderCostsOneWaitAndLosesOnlyWhatIsCounted(t *testing.T) {
 			}
 		}
 		q.Flush(time.Second)
-		if took := time.Since(start); took != linePatience+time.Second {
+		if took := time.Since(start); took != lineTimeout+time.Second {
 			t.Errorf("writing and flushing took %v", took)
 		}
 		fmt.Fprintln(&want, "dropped", lines-maxBytes/lineBytes)

@@ -36,7 +36,7 @@ func TestASignalToTheRunnersChildrenNeitherHidesNorMakesACancel(t *testing.T) {
 	t.Parallel()
 	for s, want := range map[syscall.Signal]int{syscall.SIGTERM: 7, syscall.SIGUSR1: 0} {
 		r := startRunner(t, `trap "exit 7" TERM; trap "exit 0" USR1; echo $PPID; for _ in $(seq 1000); do sleep 0.01; done; exit 9`)
-		r.keeper()
+		r.supervisor()
 		toChildren(r, syscall.SIGTERM)
 		toRunner(r, s)
 		if got := r.exitCode(); got != want {
@@ -61,11 +61,11 @@ func TestASignalToEveryProcessOfAProgramReachesTheCommand(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r := startRunner(t, `trap "exit 7" TERM; echo $PPID; for _ in $(seq 2000); do sleep 0.01; done; exit 9`)
-			r.keeper()
+			r.supervisor()
 			if toCat != 0 {
 				before := childrenOf(r.Process.Pid)
 				toDescendants(t, r.Process.Pid, "/bin/cat", toCat)
-				patience.Until(t, "the witness is replaced", func() bool {
+				timeout.Until(t, "the witness is replaced", func() bool {
 					return slices.ContainsFunc(before, func(pid int) bool { return syscall.Kill(pid, 0) != nil })
 				})
 				time.Sleep(orderDelay)
@@ -81,19 +81,19 @@ func TestASignalToEveryProcessOfAProgramReachesTheCommand(t *testing.T) {
 func TestAHostWithoutCatPassesEachSignalOnOnce(t *testing.T) {
 	t.Parallel()
 	r := startRunner(t, `echo $PPID; exec "$SELF" as-listener`, func(cmd *exec.Cmd) { cmd.Env = append(cmd.Env, "CAT=/no/such/cat") })
-	keeper := r.keeper()
+	supervisor := r.supervisor()
 	r.expect("ready")
 	toGroup(r, syscall.SIGTERM)
 	r.expect(syscall.SIGTERM)
-	must.Pass(t, keeper.signal(syscall.SIGUSR1)) // as a sender does that picks processes by their program
+	must.Pass(t, supervisor.signal(syscall.SIGUSR1)) // as a sender does that picks processes by their program
 	toRunner(r, syscall.SIGUSR1)
 	r.expect(syscall.SIGUSR1)
 	toRunner(r, syscall.SIGUSR2)
 	r.expect(syscall.SIGUSR2)
 }
 
-func TestASignalThatOnlyTheKeeperGotIsForgotten(t *testing.T) {
-	k := keeper{got: map[syscall.Signal]time.Time{syscall.SIGTERM: time.Now().Add(-orderDelay), syscall.SIGINT: time.Now().Add(time.Hour)}}
+func TestASignalThatOnlyTheSupervisorGotIsForgotten(t *testing.T) {
+	k := supervisor{got: map[syscall.Signal]time.Time{syscall.SIGTERM: time.Now().Add(-orderDelay), syscall.SIGINT: time.Now().Add(time.Hour)}}
 	for _, want := range []signalSet{setOf(syscall.SIGINT), 0} {
 		if got := k.claim(setOf(stopping...)); got != want {
 			t.Errorf("the keeper claims the signals %b, not %b", got, want)

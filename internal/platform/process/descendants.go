@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// killPatience is for a process to give back a large guest's memory. One that waits for a dead device never ends.
-	killPatience = 10 * time.Second
+	// killTimeout is for a process to give back a large guest's memory. One that waits for a dead device never ends.
+	killTimeout  = 10 * time.Second
 	killPoll     = 5 * time.Millisecond
 	endingCgroup = "swarmboot-ending-"
 )
@@ -91,7 +91,7 @@ func signalAll(ids []ID, signals ...syscall.Signal) {
 
 // killDescendants kills until none remain, since a process may start another meanwhile. It names those that it must leave.
 func killDescendants(since uint64, remain func() bool) {
-	for deadline := time.Now().Add(killPatience); remain(); time.Sleep(killPoll) {
+	for deadline := time.Now().Add(killTimeout); remain(); time.Sleep(killPoll) {
 		late := time.Now().After(deadline)
 		for _, id := range descendants(since) {
 			err := id.signal(syscall.SIGKILL)
@@ -130,7 +130,7 @@ func killByCgroup(pid int) error {
 	return nil
 }
 
-// removeEndingCgroups clears up after a keeper that was killed in the middle of killByCgroup.
+// removeEndingCgroups clears up after a supervisor that was killed in the middle of killByCgroup.
 func removeEndingCgroups() {
 	own, err := ownCgroup()
 	if err != nil {
@@ -146,7 +146,7 @@ func removeEndingCgroups() {
 
 // removeCgroup waits for the processes in it to finish dying.
 func removeCgroup(dir string) {
-	for deadline := time.Now().Add(killPatience); errors.Is(os.Remove(dir), syscall.EBUSY) && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(killTimeout); errors.Is(os.Remove(dir), syscall.EBUSY) && time.Now().Before(deadline); {
 		time.Sleep(killPoll)
 	}
 }

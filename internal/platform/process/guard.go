@@ -11,10 +11,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// guard starts the keeper, and ends the job if the keeper fails or Run's process goes.
+// guard starts the supervisor, and ends the job if the supervisor fails or Run's process goes.
 func guard(line *os.File) (code int) {
 	catch()
-	keeper, err := startGuarded(line)
+	supervisor, err := startGuarded(line)
 	if err != nil {
 		_ = gob.NewEncoder(line).Encode(failureReport(err)) // Run may have gone
 		return 1
@@ -22,10 +22,10 @@ func guard(line *os.File) (code int) {
 	done := make(chan int, 2)
 	go func() {
 		var status syscall.WaitStatus
-		_, _ = syscall.Wait4(keeper, &status, 0, nil) // it is our child, and our handlers restart the call
+		_, _ = syscall.Wait4(supervisor, &status, 0, nil) // it is our child, and our handlers restart the call
 		done <- exitCode(status)
 	}()
-	go func() { // the keeper would notice too, unless it is stopped with its group
+	go func() { // the supervisor would notice too, unless it is stopped with its group
 		for hangUp := []unix.PollFd{{Fd: int32(line.Fd()), Events: unix.POLLRDHUP}}; hangUp[0].Revents == 0; {
 			_, _ = unix.Poll(hangUp, -1) // a signal interrupts it
 		}
@@ -39,8 +39,8 @@ func guard(line *os.File) (code int) {
 	return code
 }
 
-// startGuarded leaves the keeper in Run's process group, and has it wait until we are out of that.
-func startGuarded(line *os.File) (keeper int, err error) {
+// startGuarded leaves the supervisor in Run's process group, and has it wait until we are out of that.
+func startGuarded(line *os.File) (supervisor int, err error) {
 	var gate [2]int
 	if err := errors.Join(adoptOrphans(), os.NewSyscallError("pipe", unix.Pipe(gate[:]))); err != nil {
 		return 0, err
@@ -48,9 +48,9 @@ func startGuarded(line *os.File) (keeper int, err error) {
 	defer unix.Close(gate[0])
 	defer unix.Close(gate[1])
 	unix.CloseOnExec(gate[1])
-	keeper, err = spawn(thisProgram, []string{keeperName, strconv.Itoa(int(line.Fd())), strconv.Itoa(gate[0])}, os.Environ(), nil)
+	supervisor, err = spawn(thisProgram, []string{supervisorName, strconv.Itoa(int(line.Fd())), strconv.Itoa(gate[0])}, os.Environ(), nil)
 	_, _ = unix.Setsid() // only a group's leader would be refused
-	return keeper, err
+	return supervisor, err
 }
 
 // diedBeforeExec takes a child's flags once its descriptors have closed, which they do on the way through exec and on the way out.

@@ -12,14 +12,14 @@ import (
 
 // A job has two helpers, which are this program under other names:
 //
-//	Run -> guard -> keeper -> command
+//	Run -> guard -> supervisor -> command
 //
-// Each adopts the job's orphans, and ends them all if Run's process goes. The guard has its own session, and the keeper is not
+// Each adopts the job's orphans, and ends them all if Run's process goes. The guard has its own session, and the supervisor is not
 // Run's child, so one of them survives a KILL to Run with its process group, or to Run with its children.
 const (
-	guardName   = "job-guard"
-	keeperName  = "job-keeper"
-	thisProgram = "/proc/self/exe"
+	guardName      = "job-guard"
+	supervisorName = "job-keeper"
+	thisProgram    = "/proc/self/exe"
 	// oneProcessor is added to the helpers' environment, and not to the command's. It spares them threads that they never use.
 	oneProcessor = "GOMAXPROCS=1"
 )
@@ -30,8 +30,8 @@ func init() {
 	switch {
 	case len(os.Args) == 2 && os.Args[0] == guardName:
 		syscall.Exit(guard(inherited(1)))
-	case len(os.Args) == 3 && os.Args[0] == keeperName:
-		keep(inherited(1), inherited(2))
+	case len(os.Args) == 3 && os.Args[0] == supervisorName:
+		supervise(inherited(1), inherited(2))
 		syscall.Exit(0)
 	}
 }
@@ -44,13 +44,13 @@ func inherited(argument int) *os.File {
 	return os.NewFile(uintptr(fd), os.Args[0])
 }
 
-// startOrder is the first message from Run. Each later one is a keeperOrder.
+// startOrder is the first message from Run. Each later one is a supervisorOrder.
 type startOrder struct {
 	Path      string
 	Args, Env []string
 }
 
-type keeperOrder struct {
+type supervisorOrder struct {
 	Signals       signalSet // that Run has got
 	WitnessMissed signalSet // those of them that cannot have gone to the whole group
 	EndLeftovers  bool      // Run has seen what the command left behind
@@ -61,9 +61,9 @@ type report struct {
 	Failure string
 	Passing bool // the failure is the host's, for now
 	Code    int
-	// Adopter is the keeper's PID if the command has left processes behind. They run on until Run orders their end.
+	// Adopter is the supervisor's PID if the command has left processes behind. They run on until Run orders their end.
 	Adopter int
-	Signals signalSet // that the keeper has just had, and Run has not asked about
+	Signals signalSet // that the supervisor has just had, and Run has not asked about
 }
 
 func failureReport(err error) report {

@@ -32,7 +32,7 @@ func Run(ctx context.Context, cmd *exec.Cmd, hooks Hooks) (code int, err error) 
 	if ctx.Err() != nil {
 		return 0, context.Cause(ctx)
 	}
-	job, err := startKeeper(cmd, hooks)
+	job, err := startSupervisor(cmd, hooks)
 	if err != nil {
 		return 0, err
 	}
@@ -43,7 +43,7 @@ func Run(ctx context.Context, cmd *exec.Cmd, hooks Hooks) (code int, err error) 
 			time.Sleep(signalSpread)
 			batch := setOf(first.(syscall.Signal)) | collect(signals)
 			received |= batch
-			job.send(keeperOrder{Signals: batch, WitnessMissed: witness.missed(batch)})
+			job.send(supervisorOrder{Signals: batch, WitnessMissed: witness.missed(batch)})
 		case <-look:
 			witness.look()
 		case end := <-job.ended:

@@ -59,7 +59,7 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-var patience = poll.Wait{Limit: time.Minute, Every: time.Millisecond}
+var timeout = poll.Wait{Limit: time.Minute, Every: time.Millisecond}
 
 // runner is a process that runs a shell script as a job, in a session of its own whose terminal is not its standard input.
 type runner struct {
@@ -77,7 +77,7 @@ func startRunner(t *testing.T, script string, adjust ...func(*exec.Cmd)) *runner
 	output, input, err := os.Pipe()
 	must.Pass(t, err)
 	defer input.Close()
-	must.Pass(t, output.SetReadDeadline(time.Now().Add(patience.Limit)))
+	must.Pass(t, output.SetReadDeadline(time.Now().Add(timeout.Limit)))
 	cmd := exec.CommandContext(t.Context(), "/proc/self/exe", "as-runner")
 	cmd.Env = append(os.Environ(), "JOB="+script, "SELF="+must.Get(os.Executable()))
 	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = "/", input, os.Stderr, []*os.File{terminal}
@@ -109,8 +109,8 @@ func (r *runner) process() ID {
 	return id
 }
 
-// keeper waits until the keeper, whose PID the job prints, has noted the start of the command.
-func (r *runner) keeper() ID {
+// supervisor waits until the supervisor, whose PID the job prints, has noted the start of the command.
+func (r *runner) supervisor() ID {
 	id := r.process()
 	must.Get(r.keyboard.Read([]byte{0}))
 	return id
@@ -132,7 +132,7 @@ func TestEachSignalReachesTheCommandOnce(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r := startRunner(t, `echo $PPID; exec `+prefix+` "$SELF" as-listener`)
-			r.keeper()
+			r.supervisor()
 			r.expect("ready")
 			for _, s := range passedOn[:len(passedOn)-1] {
 				ways := []func(*runner, syscall.Signal){toGroup, toRunner, toGroup}
@@ -165,7 +165,7 @@ func TestAJobThatWasToldToStopHasFailed(t *testing.T) {
 		{toRunner, syscall.SIGTERM, 7, 7}, {toRunner, syscall.SIGUSR1, 0, 0},
 	} {
 		r := startRunner(t, fmt.Sprintf(`trap "exit %d" %d; echo $PPID; while :; do sleep 0.01; done`, c.exit, c.signal))
-		r.keeper()
+		r.supervisor()
 		c.send(r, c.signal)
 		if got := r.exitCode(); got != c.want {
 			t.Errorf("a command that exits with %d on %v gave %d, not %d", c.exit, c.signal, got, c.want)
@@ -190,7 +190,7 @@ func inDelegatedCgroup(t *testing.T) func(*exec.Cmd) {
 	}
 	folder := must.Get(os.Open(dir))
 	t.Cleanup(func() {
-		patience.Until(t, "the job leaves its cgroup empty", func() bool { return os.Remove(dir) == nil })
+		timeout.Until(t, "the job leaves its cgroup empty", func() bool { return os.Remove(dir) == nil })
 		must.Pass(t, folder.Close())
 	})
 	must.Pass(t, os.Chown(dir, 65534, 65534))
@@ -199,7 +199,7 @@ func inDelegatedCgroup(t *testing.T) func(*exec.Cmd) {
 }
 
 func TestEverythingThatAJobStartedEndsWithIt(t *testing.T) {
-	endings := map[string]func(r *runner, keeper, command ID){
+	endings := map[string]func(r *runner, supervisor, command ID){
 		"the command ends":  func(_ *runner, _, command ID) { _ = command.signal(syscall.SIGKILL) },
 		"TERM":              func(r *runner, _, _ ID) { toRunner(r, syscall.SIGTERM) },
 		"KILL":              func(r *runner, _, _ ID) { toRunner(r, syscall.SIGKILL) },
@@ -210,8 +210,11 @@ func TestEverythingThatAJobStartedEndsWithIt(t *testing.T) {
 			toRunner(r, syscall.SIGKILL)
 		},
 		"KILL while the group is stopped": func(r *runner, _, _ ID) { toGroup(r, syscall.SIGSTOP); toRunner(r, syscall.SIGKILL) },
-		"both helpers are killed":         func(r *runner, keeper, _ ID) { toChildren(r, syscall.SIGKILL); _ = keeper.signal(syscall.SIGKILL) },
-		"the keeper is killed":            func(_ *runner, keeper, _ ID) { _ = keeper.signal(syscall.SIGKILL) },
+		"both helpers are killed": func(r *runner, supervisor, _ ID) {
+			toChildren(r, syscall.SIGKILL)
+			_ = supervisor.signal(syscall.SIGKILL)
+		},
+		"the keeper is killed": func(_ *runner, supervisor, _ ID) { _ = supervisor.signal(syscall.SIGKILL) },
 	}
 	const otherUser = "setpriv --reuid 65533 "
 	for _, user := range []string{"as we are", "root to another user", "without root", "without root to another user"} {
@@ -233,13 +236,13 @@ func TestEverythingThatAJobStartedEndsWithIt(t *testing.T) {
 				sleeper := change + `sh -c 'echo $$; exec sleep 1000'`
 				// A child, a daemon and the command itself, one after the other.
 				r := startRunner(t, fmt.Sprintf(`echo $PPID; { %[1]s & } | head -1; { setsid %[1]s & } | head -1; exec %[1]s`, sleeper), adjust...)
-				keeper := r.keeper()
+				supervisor := r.supervisor()
 				job := []ID{r.process(), r.process(), r.process()}
-				end(r, keeper, job[2])
+				end(r, supervisor, job[2])
 				killed := r.exitCode() == 137 && strings.HasPrefix(ending, "KILL")
-				for _, id := range append(job, keeper) {
+				for _, id := range append(job, supervisor) {
 					if killed {
-						patience.Until(t, "the job's processes end", func() bool { return !id.Alive() })
+						timeout.Until(t, "the job's processes end", func() bool { return !id.Alive() })
 					} else if id.Alive() {
 						t.Errorf("process %d outlives Run", id.PID)
 					}
@@ -276,7 +279,7 @@ func TestAHostThatIsOutOfProcessesIsWorthRetrying(t *testing.T) {
 	must.Pass(t, gob.NewEncoder(helpers).Encode(failureReport(&os.PathError{Op: "fork/exec", Path: "qemu", Err: syscall.EAGAIN})), helpers.Close())
 	guard := exec.Command("true")
 	must.Pass(t, guard.Start())
-	if end := (&keeperClient{orders: gob.NewEncoder(io.Discard)}).await(guard, line, Hooks{Started: func() { t.Error("it started") }}); !retry.Worthwhile(end.err) {
+	if end := (&supervisorClient{orders: gob.NewEncoder(io.Discard)}).await(guard, line, Hooks{Started: func() { t.Error("it started") }}); !retry.Worthwhile(end.err) {
 		t.Errorf("got %v", end.err)
 	}
 }

@@ -16,7 +16,7 @@ type witness struct {
 
 func newWitness() *witness { return &witness{idler: startIdler(), got: lateSignals{}} }
 
-// missed returns those of the signals that the witness has not just had. Without an idler, the keeper's word has to do.
+// missed returns those of the signals that the witness has not just had. Without an idler, the supervisor's word has to do.
 func (w *witness) missed(signals signalSet) signalSet {
 	if w.idler == nil {
 		return 0

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	descriptorPatience = 10 * time.Second
-	descriptorPoll     = 10 * time.Millisecond
+	descriptorTimeout = 10 * time.Second
+	descriptorPoll    = 10 * time.Millisecond
 )
 
 // OutOfDescriptors reports whether an operation failed only because no file descriptor was free.
@@ -21,7 +21,7 @@ func OutOfDescriptors(err error) bool {
 func AwaitDescriptor(operation func() error) error {
 	for waited := time.Duration(0); ; waited += descriptorPoll {
 		err := operation()
-		if waited >= descriptorPatience || !OutOfDescriptors(err) {
+		if waited >= descriptorTimeout || !OutOfDescriptors(err) {
 			return err
 		}
 		time.Sleep(descriptorPoll)

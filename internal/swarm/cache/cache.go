@@ -23,8 +23,8 @@ const (
 	// MinLimit is the smallest Config.Limit. It holds a few of the largest pieces.
 	MinLimit = 1 << 20
 	// How long Open waits for the records, and Close for the last group. A slow disk must not hold up a node's restart.
-	openPatience  = time.Second
-	closePatience = time.Second
+	openTimeout  = time.Second
+	closeTimeout = time.Second
 )
 
 // Worth says how much a piece is worth keeping.
@@ -143,7 +143,7 @@ func Open(config Config) (*Cache, error) {
 	}
 	loaded := make(chan struct{})
 	go c.run(loaded)
-	if !await(loaded, openPatience) {
+	if !await(loaded, openTimeout) {
 		config.Log.Warn("the cache is slow to open; serving without it meanwhile", "dir", config.Dir)
 	}
 	return c, nil
@@ -182,7 +182,7 @@ func (c *Cache) Close() error {
 		close(c.stop)
 	}
 	c.mu.Unlock()
-	if !await(c.stopped, closePatience) {
+	if !await(c.stopped, closeTimeout) {
 		c.config.Log.Warn("the cache disk is slow; closing without its newest pieces", "dir", c.config.Dir)
 	}
 	return nil

@@ -24,7 +24,7 @@ func TestAReadThatIsNotToWaitMayHangAllTheSame(t *testing.T) {
 				t.Error("a piece came from a hung disk")
 			}
 		}
-		if r.hits(all) != 0 || time.Since(start) != readPatience {
+		if r.hits(all) != 0 || time.Since(start) != readTimeout {
 			t.Errorf("the reads took %v", time.Since(start))
 		}
 		<-cured

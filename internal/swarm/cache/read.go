@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	readPatience = 200 * time.Millisecond // half of a read's deadline, so that a peer can still bring the piece in time
-	maxReaders   = 32                     // bounds the threads and buffers that a hung disk can hold
-	// A wait for a processor is no fault of the disk. It counts as often as it does in the scheduler's patience.
+	readTimeout = 200 * time.Millisecond // half of a read's deadline, so that a peer can still bring the piece in time
+	maxReaders  = 32                     // bounds the threads and buffers that a hung disk can hold
+	// A wait for a processor is no fault of the disk. It counts as often as it does in the scheduler's timeout.
 	starvedWeight = 16
 )
 
@@ -133,7 +133,7 @@ func (c *Cache) readPatiently(e found, wait bool) []byte {
 	if stalled || !wait && len(c.readers) == maxReaders {
 		return nil
 	}
-	deadline := time.After(readPatience + starvedWeight*c.config.Starvation())
+	deadline := time.After(readTimeout + starvedWeight*c.config.Starvation())
 	select {
 	case c.readers <- struct{}{}:
 	case <-deadline:

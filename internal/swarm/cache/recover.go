@@ -96,7 +96,7 @@ func (c *Cache) reverify(recovered []*segment) {
 		for slot := 0; slot < count; {
 			start := time.Now()
 			slot = c.reverifySome(s, slot, count, buf)
-			if await(c.stop, min(time.Since(start), readPatience)) {
+			if await(c.stop, min(time.Since(start), readTimeout)) {
 				return
 			}
 		}

@@ -12,9 +12,9 @@ import (
 
 const (
 	// The cache leaves this much of its disk free, or a sixteenth if that is less, so that guests can write while it makes way.
-	maxReserve    = 256 << 20
-	claimPatience = 30 * time.Second // long, since the claimant is a guest's write, which would otherwise fail
-	maxClaims     = 64               // that are queued; further ones wait for a place
+	maxReserve   = 256 << 20
+	claimTimeout = 30 * time.Second // long, since the claimant is a guest's write, which would otherwise fail
+	maxClaims    = 64               // that are queued; further ones wait for a place
 )
 
 // Precedence lets data that cannot be fetched again take disk space from a cache.
@@ -58,7 +58,7 @@ type claim struct {
 func (c *Cache) giveWay(overQuota bool) int64 {
 	if c.spare() > 0 {
 		request := claim{overQuota, make(chan struct{})}
-		timeout := time.After(claimPatience)
+		timedOut := time.After(claimTimeout)
 		for claims, waiting := c.claims, true; waiting; claims = nil {
 			select {
 			case claims <- request:
@@ -68,7 +68,7 @@ func (c *Cache) giveWay(overQuota bool) int64 {
 				waiting = false
 			case <-c.stop:
 				waiting = false
-			case <-timeout:
+			case <-timedOut:
 				waiting = false
 			}
 		}

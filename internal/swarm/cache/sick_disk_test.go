@@ -72,7 +72,7 @@ func TestAHungDiskDelaysOneReadAndCloseBriefly(t *testing.T) {
 		r.forgetMemory()
 		cure := hang(t, disk)
 		start := time.Now()
-		if r.hits(all) != 0 || time.Since(start) != readPatience {
+		if r.hits(all) != 0 || time.Since(start) != readTimeout {
 			t.Fatalf("the reads took %v", time.Since(start))
 		}
 		for name, stored := range all {
@@ -90,7 +90,7 @@ func TestAHungDiskDelaysOneReadAndCloseBriefly(t *testing.T) {
 		hang(t, disk)
 		r.fill(2, 5, 1000, Used)
 		start = time.Now()
-		if must.Pass(t, r.Close()); time.Since(start) != closePatience {
+		if must.Pass(t, r.Close()); time.Since(start) != closeTimeout {
 			t.Fatalf("Close took %v", time.Since(start))
 		}
 	})

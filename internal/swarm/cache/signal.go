@@ -14,12 +14,12 @@ func (s signal) raise() {
 	}
 }
 
-// await reports whether event came within patience.
-func await(event <-chan struct{}, patience time.Duration) bool {
+// await reports whether event came within timeout.
+func await(event <-chan struct{}, timeout time.Duration) bool {
 	select {
 	case <-event:
 		return true
-	case <-time.After(patience):
+	case <-time.After(timeout):
 		return false
 	}
 }

@@ -39,8 +39,8 @@ type queued struct {
 	at  time.Time
 }
 
-// guessLife is how long a piece.Guess may wait for the window. After that its guest has moved on.
-const guessLife = time.Second
+// speculationLife is how long a piece.Speculative may wait for the window. After that its guest has moved on.
+const speculationLife = time.Second
 
 // NewCached takes the source and the cache over. onPiece sees each piece that arrives, and must not change the bytes.
 func NewCached(source *Source, held *cache.Cache, onPiece func(name piece.Name, stored []byte)) *Cached {
@@ -81,7 +81,7 @@ func (c *Cached) Get(ctx context.Context, ref piece.Ref, need piece.Need) ([]byt
 func (c *Cached) fetchForGuest(ctx context.Context, ref piece.Ref) ([]byte, error) {
 	stored, err := c.fetch(ctx, ref, piece.Idle)
 	backoff := retry.Backoff{Pause: time.Millisecond, Max: time.Second, Growth: 4}
-	for left := c.source.config.Patience; left > 0 && errors.Is(err, ErrNoCopy); left -= backoff.Next() {
+	for left := c.source.config.Timeout; left > 0 && errors.Is(err, ErrNoCopy); left -= backoff.Next() {
 		if !retry.Sleep(ctx, backoff.Pause) {
 			break
 		}
@@ -124,7 +124,7 @@ func (c *Cached) fillWindow() {
 	for urgency := range c.queues {
 		for queue := &c.queues[urgency]; len(*queue) > 0 && !c.closed; *queue = (*queue)[1:] {
 			next := (*queue)[0]
-			stale := next.tag&piece.Guess != 0 && time.Since(next.at) > guessLife
+			stale := next.tag&piece.Speculative != 0 && time.Since(next.at) > speculationLife
 			if stale || c.inFlight[next.ref.Name] || c.Has(next.ref.Name) {
 				continue
 			}

@@ -30,8 +30,8 @@ var ErrNoCopy = errors.New("no origin has a sound copy")
 const (
 	// defaultStall lets the largest piece cross a link of 0.2 Mb/s.
 	defaultStall = 10 * time.Second
-	// defaultPatience outlasts an origin's reboot, and a cold storm that leaves nothing of the origins' links.
-	defaultPatience = 5 * time.Minute
+	// defaultTimeout outlasts an origin's reboot, and a cold storm that leaves nothing of the origins' links.
+	defaultTimeout = 5 * time.Minute
 )
 
 // Config says whom to ask.
@@ -41,9 +41,9 @@ type Config struct {
 	Role    keys.Role
 	// Stall is how long a link may owe pieces and bring none before it is dialled anew. 0 is the default.
 	Stall time.Duration
-	// Patience is how long pieces may be wanted while no origin sends any, before every waiting Get fails. 0 is the default.
-	Patience time.Duration
-	Log      *slog.Logger
+	// Timeout is how long pieces may be wanted while no origin sends any, before every waiting Get fails. 0 is the default.
+	Timeout time.Duration
+	Log     *slog.Logger
 }
 
 // Source is a piece.Source. It is safe for concurrent use.
@@ -60,7 +60,7 @@ type Source struct {
 	changed chan struct{}      // closed, and replaced, when a link comes up
 	wanted  progress           // of all fetches together
 	failure error              // of the last link that went down
-	// attempt ends, and is replaced, when Patience runs out. So a guest's later reads succeed if the origins come back.
+	// attempt ends, and is replaced, when Timeout runs out. So a guest's later reads succeed if the origins come back.
 	attempt context.Context
 	giveUp  context.CancelCauseFunc
 }
@@ -91,7 +91,7 @@ func Open(config Config) (*Source, error) {
 		return nil, err
 	}
 	config.Origins = slices.Compact(slices.Sorted(slices.Values(config.Origins)))
-	config.Stall, config.Patience = cmp.Or(config.Stall, defaultStall), cmp.Or(config.Patience, defaultPatience)
+	config.Stall, config.Timeout = cmp.Or(config.Stall, defaultStall), cmp.Or(config.Timeout, defaultTimeout)
 	s := &Source{config: config, tls: client, links: map[string]*origin{}, changed: make(chan struct{})}
 	s.life, s.end = context.WithCancel(context.Background())
 	s.attempt, s.giveUp = context.WithCancelCause(s.life)
@@ -177,8 +177,8 @@ func (s *Source) countSilence(period time.Duration) {
 			o.drop(fmt.Errorf("it has sent no piece for %v, and may be busy with a storm", s.config.Stall))
 		}
 	}
-	if s.wanted.wait(period) > s.config.Patience {
-		s.giveUp(retry.Later(errors.Join(fmt.Errorf("no origin has sent a piece for %v", s.config.Patience), s.failure)))
+	if s.wanted.wait(period) > s.config.Timeout {
+		s.giveUp(retry.Later(errors.Join(fmt.Errorf("no origin has sent a piece for %v", s.config.Timeout), s.failure)))
 		s.attempt, s.giveUp = context.WithCancelCause(s.life)
 		s.wanted.silence = 0
 	}

@@ -49,18 +49,18 @@ func hung(t *testing.T) disk {
 }
 
 // open serves each disk from a real origin's piece server, and returns a reader's source.
-func open(t *testing.T, patience time.Duration, disks ...disk) *Source {
+func open(t *testing.T, timeout time.Duration, disks ...disk) *Source {
 	var origins []pieceserver.Config
 	for _, read := range disks {
 		origins = append(origins, pieceserver.Config{Read: read})
 	}
-	source, _ := openWithServers(t, patience, origins...)
+	source, _ := openWithServers(t, timeout, origins...)
 	return source
 }
 
-func openWithServers(t *testing.T, patience time.Duration, origins ...pieceserver.Config) (_ *Source, servers []*pieceserver.Server) {
+func openWithServers(t *testing.T, timeout time.Duration, origins ...pieceserver.Config) (_ *Source, servers []*pieceserver.Server) {
 	farm, log := must.Get(keys.Generate()), slog.New(slog.DiscardHandler)
-	config := Config{Keys: must.Get(farm.Issue(keys.Reader)), Role: keys.Reader, Stall: 300 * time.Millisecond, Patience: patience, Log: log}
+	config := Config{Keys: must.Get(farm.Issue(keys.Reader)), Role: keys.Reader, Stall: 300 * time.Millisecond, Timeout: timeout, Log: log}
 	for _, origin := range origins {
 		origin.Log = log
 		server, serverTLS := pieceserver.New(origin), must.Get(farm.Server(keys.Origin))
@@ -133,7 +133,7 @@ func TestSilenceIsWorthAnotherTry(t *testing.T) {
 func TestAPauseOfTheReaderIsNotTheOriginsSilence(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var cause error
-		s := &Source{config: Config{Patience: 3 * time.Second}, life: t.Context(), giveUp: func(err error) { cause = err }}
+		s := &Source{config: Config{Timeout: 3 * time.Second}, life: t.Context(), giveUp: func(err error) { cause = err }}
 		s.wanted.ask()
 		time.Sleep(time.Hour)
 		for seconds := 1; seconds <= 4; seconds++ {

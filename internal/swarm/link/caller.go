@@ -31,7 +31,7 @@ func (c *Courier) NewCaller(toOrigin bool) *Caller {
 	caller := NewCaller()
 	caller.courier = c
 	if toOrigin {
-		caller.out.gatherer = &gatherer{send: func() { caller.exchange.Load().writeNow() }} // it gathers only after an answer
+		caller.out.batcher = &batcher{send: func() { caller.exchange.Load().writeNow() }} // it gathers only after an answer
 	}
 	return caller
 }

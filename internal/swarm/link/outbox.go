@@ -20,7 +20,7 @@ type outbox struct {
 	held     bool          // the link's reader is at work, and will write when it has done
 	due      bool          // it has something to write
 	ready    chan struct{} // holds a token while the writer has something to look at
-	gatherer *gatherer     // nil unless the link leads to an origin
+	batcher  *batcher      // nil unless the link leads to an origin
 }
 
 func newOutbox() *outbox { return &outbox{ready: make(chan struct{}, 1)} }
@@ -33,15 +33,15 @@ func (o *outbox) put(m *wire.Message) (due bool) {
 	if !o.overflow {
 		o.bytes = wire.Append(o.bytes, m)
 	}
-	return o.gatherer == nil || !o.gatherer.holds(m, time.Now())
+	return o.batcher == nil || !o.batcher.holds(m, time.Now())
 }
 
 // received takes each message that arrives on a caller's link.
 func (o *outbox) received(m *wire.Message) {
-	if o.gatherer != nil {
+	if o.batcher != nil {
 		o.mu.Lock()
 		defer o.mu.Unlock()
-		o.gatherer.received(m, time.Now())
+		o.batcher.received(m, time.Now())
 	}
 }
 
@@ -77,8 +77,8 @@ func (o *outbox) take(buf []byte) ([]byte, error) {
 	if o.overflow {
 		return buf, fmt.Errorf("the other end has left over %d bytes unread", maxOutbox)
 	}
-	if o.gatherer != nil {
-		o.gatherer.sent(time.Now())
+	if o.batcher != nil {
+		o.batcher.sent(time.Now())
 	}
 	buf, o.bytes = append(buf, o.bytes...), o.bytes[:0]
 	return buf, nil

@@ -20,7 +20,7 @@ const (
 	shareWindow = 1 << 20
 	// A guess that has not started after this long is dropped: the guest has read it, or gone elsewhere.
 	// So is one whose turn comes while a read is late.
-	guessLife = 3 * time.Second
+	speculationLife = 3 * time.Second
 	// Idle prefetch keeps little in flight, since a guest that comes may have to wait behind it.
 	idleWindow = 256 << 10
 )
@@ -38,12 +38,12 @@ type backlog struct {
 }
 
 type lane struct {
-	own      bool    // this host is the delegate
-	part     float64 // of all keys
-	queues   [piece.Urgencies][]wish
-	inFlight int
-	turnAt   time.Duration // when startBulk last refilled it
-	guesses  int           // the part of inFlight that is guessed
+	own         bool    // this host is the delegate
+	part        float64 // of all keys
+	queues      [piece.Urgencies][]wish
+	inFlight    int
+	turnAt      time.Duration // when startBulk last refilled it
+	speculative int           // the part of inFlight that is speculative prefetch
 }
 
 func (l *lane) partOf(bytes int) int { return int(l.part * float64(bytes)) }
@@ -56,7 +56,7 @@ type wish struct {
 }
 
 func (s *Scheduler) expired(w *wish) bool {
-	return w.tag&piece.Guess != 0 && (s.behind || s.now-w.at > guessLife)
+	return w.tag&piece.Speculative != 0 && (s.behind || s.now-w.at > speculationLife)
 }
 
 func (s *Scheduler) needless(w *wish) bool {
@@ -72,11 +72,11 @@ func newBacklog() backlog {
 }
 
 // Prefetch queues pieces, in order, behind others of the same urgency. It drops what does not fit,
-// and lets a tag with piece.Guess expire.
+// and lets a tag with piece.Speculative expire.
 func (s *Scheduler) Prefetch(tag uint64, refs []piece.Ref, urgency piece.Urgency) {
 	s.begin()
 	urgency = max(urgency, piece.Soon)
-	if urgency == piece.Bulk && tag&piece.Guess != 0 && s.starved() {
+	if urgency == piece.Bulk && tag&piece.Speculative != 0 && s.starved() {
 		return // it would only fill the backlog, behind what is held there
 	}
 	for _, ref := range refs {
@@ -139,7 +139,7 @@ func (s *Scheduler) pump() { s.refill(s.backlog.lanes...) }
 // that is not read soon only delays them. Of the bulk it starts only its own share, which keeps the origins' links at work.
 func (s *Scheduler) refill(lanes ...*lane) {
 	for _, l := range lanes {
-		s.start(l, piece.Soon, 2*s.room(l))
+		s.start(l, piece.Soon, 2*s.laneWindow(l))
 		if s.starved() && !l.own {
 			s.start(l, piece.Bulk, 0)
 		} else if len(l.queues[piece.Bulk]) > 0 {
@@ -152,30 +152,30 @@ func (s *Scheduler) refill(lanes ...*lane) {
 	for _, l := range lanes {
 		if len(l.queues[piece.Idle]) > 0 && s.inLull() && !s.world.Congested() {
 			window, _ := s.idleLimits()
-			s.start(l, piece.Idle, min(s.room(l), window))
+			s.start(l, piece.Idle, min(s.laneWindow(l), window))
 		}
 	}
 }
 
-// room is a lane's part of the window.
-func (s *Scheduler) room(l *lane) int {
-	room := l.partOf(s.backlog.window.Bytes)
+// laneWindow is a lane's part of the window.
+func (s *Scheduler) laneWindow(l *lane) int {
+	window := l.partOf(s.backlog.window.Bytes)
 	if l.own {
-		room = max(room, shareWindow)
+		window = max(window, shareWindow)
 	}
-	return room
+	return window
 }
 
 // starved reports that the wait for a processor alone keeps this host from being prompt.
 func (s *Scheduler) starved() bool { return s.slack >= prompt }
 
 // start takes wishes from the head of a queue. Needless ones go even if there is no room.
-func (s *Scheduler) start(l *lane, urgency piece.Urgency, room int) {
+func (s *Scheduler) start(l *lane, urgency piece.Urgency, window int) {
 	queue := &l.queues[urgency]
 	for len(*queue) > 0 && (urgency < piece.Idle || s.now >= s.backlog.idleAt) {
 		ref, tag, needless := (*queue)[0].ref, (*queue)[0].tag, s.needless(&(*queue)[0])
-		guess := tag&piece.Guess != 0
-		if !needless && (l.inFlight >= room || guess && l.guesses >= l.partOf(s.guessWindow())) {
+		speculative := tag&piece.Speculative != 0
+		if !needless && (l.inFlight >= window || speculative && l.speculative >= l.partOf(s.speculationWindow())) {
 			break
 		}
 		*queue = (*queue)[1:]
@@ -185,7 +185,7 @@ func (s *Scheduler) start(l *lane, urgency piece.Urgency, room int) {
 		}
 		f := s.fetchFor(ref, urgency, 0)
 		if f.lane == nil {
-			f.lane, f.guessed = l, guess
+			f.lane, f.speculative = l, speculative
 			f.chargeLane(f.charge())
 			s.advance(f)
 		}
@@ -202,8 +202,8 @@ func (f *fetch) charge() int { return max(int(f.ref.Size), minCharge) }
 
 func (f *fetch) chargeLane(bytes int) {
 	f.lane.inFlight += bytes
-	if f.guessed {
-		f.lane.guesses += bytes
+	if f.speculative {
+		f.lane.speculative += bytes
 	}
 }
 

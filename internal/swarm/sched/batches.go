@@ -24,14 +24,14 @@ func (s *Scheduler) startBulk() {
 			continue
 		}
 		before := l.inFlight
-		s.start(l, piece.Bulk, max(s.room(l), before+batchBytes))
+		s.start(l, piece.Bulk, max(s.laneWindow(l), before+batchBytes))
 		if !l.own && l.inFlight > before {
 			free, l.turnAt, b.nextTurn = free-(l.inFlight-before), s.now, at+1
 		}
 	}
 }
 
-func (s *Scheduler) halfEmpty(l *lane) bool { return l.inFlight <= s.room(l)/2 }
+func (s *Scheduler) halfEmpty(l *lane) bool { return l.inFlight <= s.laneWindow(l)/2 }
 
 // freeWindow is what the lanes leave of the window. After a tick, a slow delegate keeps no more of it than its own part.
 func (s *Scheduler) freeWindow() int {

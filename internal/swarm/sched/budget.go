@@ -14,19 +14,19 @@ const (
 	maxDebt = readHedgeDelay
 )
 
-// budget is kept as the time at which the bucket will be full again.
-type budget struct{ fullAt time.Duration }
+// hedgeBudget is kept as the time at which the bucket will be full again.
+type hedgeBudget struct{ fullAt time.Duration }
 
-func (b *budget) tokens(now time.Duration) int {
+func (b *hedgeBudget) tokens(now time.Duration) int {
 	return maxBudget - int(max(b.fullAt-now, 0)/budgetRefill)
 }
 
-func (b *budget) charge(now time.Duration) {
+func (b *hedgeBudget) charge(now time.Duration) {
 	b.fullAt = min(max(b.fullAt, now)+budgetRefill, now+maxBudget*budgetRefill+maxDebt)
 }
 
 // affords reports whether the fetch may ask one more peer. Half of the budget is kept for guests' reads.
 func (s *Scheduler) affords(f *fetch) bool {
-	tokens := s.budget.tokens(s.now)
+	tokens := s.hedgeBudget.tokens(s.now)
 	return len(f.asks) == 0 || tokens > 0 && f.demanded() || tokens > maxBudget/2
 }

@@ -46,7 +46,7 @@ func (s *Scheduler) askNext(f *fetch) {
 		s.ask(f, p, mode) // nobody waits for a trial
 	}
 	if len(f.asks) == 0 && (p == nil || f.sweep.asked > 0) {
-		f.leaveShare() // the guest's other reads may have better luck
+		f.leaveFlow() // the guest's other reads may have better luck
 	}
 	if p != nil {
 		s.ask(f, p, mode)

@@ -24,7 +24,7 @@ const queued = piece.Urgency(piece.Urgencies)
 type Reader interface {
 	// Deliver says how long the piece was held up by an origin, on this host or on its way here. Others share data.
 	Deliver(data []byte, forOrigin time.Duration)
-	// Fail says that Config.Patience has run out.
+	// Fail says that Config.Timeout has run out.
 	Fail()
 }
 
@@ -40,31 +40,31 @@ type reader struct {
 	hopeAt time.Duration // when an origin last could have sent the piece
 }
 
-// share is the demand of one guest.
-type share struct {
+// flow is the demand of one guest.
+type flow struct {
 	guest    wire.Guest
 	inFlight int
 	queue    []turn        // the oldest read first
 	dueAt    time.Duration // when its reservation lets the next piece leave
 }
 
-// turn is a fetch that waits for room in a share, for a read that began at since.
+// turn is a fetch that waits in a flow, for a read that began at since.
 type turn struct {
 	*fetch
 	since time.Duration
 }
 
 // enqueue keeps a read's place. Otherwise a read would wait at the back once for each level of the index, and again for its pieces.
-func (sh *share) enqueue(t turn) {
-	at := len(sh.queue)
-	for at > 0 && sh.queue[at-1].since > t.since {
+func (fl *flow) enqueue(t turn) {
+	at := len(fl.queue)
+	for at > 0 && fl.queue[at-1].since > t.since {
 		at--
 	}
-	sh.queue = slices.Insert(sh.queue, at, t)
+	fl.queue = slices.Insert(fl.queue, at, t)
 }
 
 // Want fetches a piece for a reader, whether or not it is stored. It keeps trying until it
-// can deliver, until Abandon, or until Config.Patience runs out.
+// can deliver, until Abandon, or until Config.Timeout runs out.
 func (s *Scheduler) Want(ref piece.Ref, need Need, r Reader) {
 	s.begin()
 	if need.Urgency == piece.Idle {
@@ -76,12 +76,12 @@ func (s *Scheduler) Want(ref piece.Ref, need Need, r Reader) {
 		s.advance(f)
 		return
 	}
-	f, sh := s.fetchFor(ref, queued, 0), s.shareOf(s.firstGuest+wire.Guest(need.Guest))
+	f, fl := s.fetchFor(ref, queued, 0), s.flowOf(s.firstGuest+wire.Guest(need.Guest))
 	f.readers = append(f.readers, reader{r, s.now})
-	if f.demanded() || len(sh.queue) == 0 && s.mayStart(sh) {
-		s.demand(f, sh, need.Since)
+	if f.demanded() || len(fl.queue) == 0 && s.mayStart(fl) {
+		s.demand(f, fl, need.Since)
 	} else {
-		sh.enqueue(turn{f, need.Since})
+		fl.enqueue(turn{f, need.Since})
 	}
 }
 
@@ -96,7 +96,7 @@ func (s *Scheduler) Abandon(name piece.Name, r Reader) {
 	}
 }
 
-// dismissReaders fails the readers whose patience has run out. It runs only while no origin that
+// dismissReaders fails the readers whose timeout has run out. It runs only while no origin that
 // may have the piece is linked, and not while this host's own link crawls, so a long queue fails nobody.
 func (s *Scheduler) dismissReaders(f *fetch) {
 	if len(f.readers) == 0 {
@@ -109,15 +109,15 @@ func (s *Scheduler) dismissReaders(f *fetch) {
 		r := &f.readers[i]
 		if hope {
 			r.hopeAt = s.now
-		} else if s.config.Patience > 0 && s.now-r.hopeAt >= s.config.Patience {
+		} else if s.config.Timeout > 0 && s.now-r.hopeAt >= s.config.Timeout {
 			r.Fail()
 			f.dropReader(i)
 		}
 	}
 }
 
-// extendPatience leaves out a time in which this host did not run, and so tried nothing.
-func (s *Scheduler) extendPatience(by time.Duration) {
+// extendTimeout leaves out a time in which this host did not run, and so tried nothing.
+func (s *Scheduler) extendTimeout(by time.Duration) {
 	for _, f := range s.active {
 		for i := range f.readers {
 			f.readers[i].hopeAt = min(f.readers[i].hopeAt+by, s.now)
@@ -130,43 +130,43 @@ func (f *fetch) dropReader(i int) {
 	f.guestWaits = f.guestWaits && len(f.readers) > 0
 }
 
-func (s *Scheduler) shareOf(guest wire.Guest) *share {
-	for _, sh := range s.shares {
-		if sh.guest == guest {
-			return sh
+func (s *Scheduler) flowOf(guest wire.Guest) *flow {
+	for _, fl := range s.flows {
+		if fl.guest == guest {
+			return fl
 		}
 	}
-	sh := &share{guest: guest}
-	s.shares = append(s.shares, sh)
-	return sh
+	fl := &flow{guest: guest}
+	s.flows = append(s.flows, fl)
+	return fl
 }
 
-func (s *Scheduler) mayStart(sh *share) bool {
-	return sh.inFlight < s.guestsWindow()/len(s.shares) || s.reservationIsDue(sh)
+func (s *Scheduler) mayStart(fl *flow) bool {
+	return fl.inFlight < s.guestsWindow()/len(s.flows) || s.reservationIsDue(fl)
 }
 
 // reservationIsDue is false while the links plainly cannot carry what is reserved. More in flight would only lengthen their queues.
-func (s *Scheduler) reservationIsDue(sh *share) bool {
-	return s.now >= sh.dueAt && sh.inFlight < promisedLoad && s.standingQueue < max(2*prompt, s.slack)
+func (s *Scheduler) reservationIsDue(fl *flow) bool {
+	return s.now >= fl.dueAt && fl.inFlight < promisedLoad && s.standingQueue < max(2*prompt, s.slack)
 }
 
 // reserve counts a piece toward its guest's reservation. What the window lets through beyond that leaves no lasting debt.
 // An idle guest saves up enough for two trips along the route, so that a burst from afar ends as soon as one from nearby.
-func (s *Scheduler) reserve(sh *share, bytes int) {
+func (s *Scheduler) reserve(fl *flow, bytes int) {
 	took, saved := time.Duration(bytes)*time.Second/reservedRate, s.tickInterval()+2*s.routeDistance()
 	if s.standingQueue > prompt/2+s.slack { // at the full rate, a queue that has once formed would never drain
 		took += took / 4
 	}
-	sh.dueAt = min(max(sh.dueAt, s.now-saved)+took, s.now+prompt)
+	fl.dueAt = min(max(fl.dueAt, s.now-saved)+took, s.now+prompt)
 }
 
 // demand starts a fetch for a guest. Joining one that another guest has started costs nothing.
-func (s *Scheduler) demand(f *fetch, sh *share, since time.Duration) {
+func (s *Scheduler) demand(f *fetch, fl *flow, since time.Duration) {
 	if !f.demanded() {
-		f.share = sh
-		sh.inFlight += f.charge()
-		s.reserve(sh, f.charge())
-		s.promote(f, piece.Demand, sh.guest)
+		f.flow = fl
+		fl.inFlight += f.charge()
+		s.reserve(fl, f.charge())
+		s.promote(f, piece.Demand, fl.guest)
 	}
 	f.awaitedSince(since)
 	s.advance(f)
@@ -174,29 +174,29 @@ func (s *Scheduler) demand(f *fetch, sh *share, since time.Duration) {
 
 // admit starts what the window or the reservation allows. A guest's wait behind its own reads is no reason to
 // turn to an origin, so the hedge delay starts now.
-func (s *Scheduler) admit(sh *share) {
-	for len(sh.queue) > 0 && s.mayStart(sh) {
-		f := sh.queue[0].fetch
-		sh.queue[0], sh.queue = turn{}, sh.queue[1:]
+func (s *Scheduler) admit(fl *flow) {
+	for len(fl.queue) > 0 && s.mayStart(fl) {
+		f := fl.queue[0].fetch
+		fl.queue[0], fl.queue = turn{}, fl.queue[1:]
 		if len(f.readers) > 0 {
-			s.demand(f, sh, s.now)
+			s.demand(f, fl, s.now)
 		}
 	}
 }
 
 // admitAll also forgets the guests that wait for nothing.
 func (s *Scheduler) admitAll() {
-	for _, sh := range s.shares {
-		s.admit(sh)
+	for _, fl := range s.flows {
+		s.admit(fl)
 	}
-	s.shares = slices.DeleteFunc(s.shares, func(sh *share) bool { return sh.inFlight == 0 && len(sh.queue) == 0 })
+	s.flows = slices.DeleteFunc(s.flows, func(fl *flow) bool { return fl.inFlight == 0 && len(fl.queue) == 0 })
 }
 
 // leaveShare gives back the fetch's part of the window.
-func (f *fetch) leaveShare() {
-	if f.share != nil {
-		f.share.inFlight -= f.charge()
-		f.share = nil
+func (f *fetch) leaveFlow() {
+	if f.flow != nil {
+		f.flow.inFlight -= f.charge()
+		f.flow = nil
 	}
 }
 
@@ -210,5 +210,5 @@ func (s *Scheduler) watchGuests() {
 
 // queuedFor reports that a read of at least that age has yet to leave this host.
 func (s *Scheduler) queuedFor(age time.Duration) bool {
-	return slices.ContainsFunc(s.shares, func(sh *share) bool { return len(sh.queue) > 0 && s.now-sh.queue[0].since >= age })
+	return slices.ContainsFunc(s.flows, func(fl *flow) bool { return len(fl.queue) > 0 && s.now-fl.queue[0].since >= age })
 }

@@ -20,11 +20,11 @@ type fetch struct {
 	guest      wire.Guest // who first demanded it
 	demandedAt time.Duration
 
-	readers []reader // on this host
-	waiters []waiter // on other hosts
-	lane    *lane    // set if prefetch started it
-	guessed bool     // and did so on a guess
-	share   *share   // set if it counts toward a guest's share
+	readers     []reader // on this host
+	waiters     []waiter // on other hosts
+	lane        *lane    // set if prefetch started it
+	speculative bool     // and did so as speculative prefetch
+	flow        *flow    // set if it counts toward a guest's share
 
 	rank    grid.Rank // fixed, and below that of every routed waiter
 	route   []string
@@ -45,7 +45,7 @@ type fetch struct {
 	originsLateAt time.Duration // see noteOriginsLate
 
 	// The usual fetch needs no memory but its own.
-	room struct {
+	inline struct {
 		route   [4]string
 		asks    [1]ask
 		tried   [1]*peer
@@ -67,8 +67,8 @@ func (s *Scheduler) fetchFor(ref piece.Ref, urgency piece.Urgency, guest wire.Gu
 	f := s.fetches[ref.Name]
 	if f == nil {
 		f = &fetch{ref: ref, urgency: queued, position: len(s.active), started: s.now}
-		f.asks, f.tried, f.readers = f.room.asks[:0], f.room.tried[:0], f.room.readers[:0]
-		f.rank, f.route = s.view.Route(f.room.route[:0], ref.Name.Key())
+		f.asks, f.tried, f.readers = f.inline.asks[:0], f.inline.tried[:0], f.inline.readers[:0]
+		f.rank, f.route = s.view.Route(f.inline.route[:0], ref.Name.Key())
 		s.fetches[ref.Name], s.active = f, append(s.active, f)
 	}
 	s.promote(f, urgency, guest)
@@ -133,7 +133,7 @@ func (s *Scheduler) arrived(p *peer, m *wire.Message) {
 		s.judgePiece(p, askedAt)
 	}
 	if f == nil {
-		s.budget.charge(s.now) // somebody was asked in vain
+		s.hedgeBudget.charge(s.now) // somebody was asked in vain
 		return
 	}
 	forOrigin, atOrigin := s.heldByOrigins(f, m.Origin), m.Origin
@@ -152,10 +152,10 @@ func (s *Scheduler) arrived(p *peer, m *wire.Message) {
 	for _, w := range f.waiters {
 		s.passOn(w, f.ref, m.Data, min(atOrigin, s.now-w.since))
 	}
-	share, lane := f.share, f.lane
+	flow, lane := f.flow, f.lane
 	s.finish(f)
-	if share != nil {
-		s.admit(share)
+	if flow != nil {
+		s.admit(flow)
 	}
 	if lane != nil {
 		s.refill(lane)
@@ -178,7 +178,7 @@ func (p *peer) closeRequest(f *fetch, name piece.Name) (askedAt time.Duration, o
 func (s *Scheduler) timed(f *fetch, a ask, m *wire.Message) {
 	p := a.peer
 	s.backlog.window.Observe(s.now, p.queued())
-	if f.share != nil {
+	if f.flow != nil {
 		s.steerWindow(f, s.now-f.demandedAt)
 	}
 	if !f.demanded() { // prefetch is held back on purpose
@@ -216,7 +216,7 @@ func (s *Scheduler) finish(f *fetch) {
 	s.active[end], s.active = nil, s.active[:end]
 	delete(s.fetches, f.ref.Name)
 	f.leaveLane()
-	f.leaveShare()
+	f.leaveFlow()
 	f.readers = nil // it may still be in a guest's queue
 }
 

@@ -129,7 +129,7 @@ func (s *stage) do(st step) error {
 	case "roster":
 		s.sched.SetGrid(roster(rest...))
 	case "config":
-		s.sched.config.Patience, s.sched.config.IdleRate = st.duration("patience", "0s"), int64(st.number("idle-kib", 0))<<10
+		s.sched.config.Timeout, s.sched.config.IdleRate = st.duration("patience", "0s"), int64(st.number("idle-kib", 0))<<10
 	case "run", "freeze":
 		s.run(must.Get(time.ParseDuration(rest[0])), verb == "freeze")
 	case "show", "hide":
@@ -141,7 +141,7 @@ func (s *stage) do(st step) error {
 	case "starved":
 		s.starvation = must.Get(time.ParseDuration(rest[0]))
 	case "budget":
-		s.sched.budget = budget{s.now + time.Duration(maxBudget-must.Get(strconv.Atoi(rest[0])))*budgetRefill}
+		s.sched.hedgeBudget = hedgeBudget{s.now + time.Duration(maxBudget-must.Get(strconv.Atoi(rest[0])))*budgetRefill}
 	case "untried-link":
 		s.sched.window = window{bytes: initialWindow}
 	case "lossy":
@@ -154,7 +154,7 @@ func (s *stage) do(st step) error {
 	case "prefetch":
 		s.sched.Prefetch(uint64(st.number("tag", 0)), refs, urgency)
 	case "guess":
-		s.sched.Prefetch(piece.Guess, refs, urgency)
+		s.sched.Prefetch(piece.Speculative, refs, urgency)
 	case "yield":
 		s.sched.SetYield(map[string]Yield{"nobody": ToNobody, "guests": ToOwnGuests, "storm": ToStorm, "trickle": Trickle}[rest[0]])
 	case "forget":

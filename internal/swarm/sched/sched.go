@@ -57,9 +57,9 @@ type Config struct {
 	Origins []string
 	// IdleRate caps prefetch of Idle urgency, in bytes a second; 0 is no cap.
 	IdleRate int64
-	// Patience is how long a reader waits while no origin that may have its piece is linked; 0 is for ever.
-	Patience time.Duration
-	Random   *rand.Rand
+	// Timeout is how long a reader waits while no origin that may have its piece is linked; 0 is for ever.
+	Timeout time.Duration
+	Random  *rand.Rand
 }
 
 // TickInterval is how often a scheduler with work in hand looks at the time. It is half of the least timeout.
@@ -81,14 +81,14 @@ type Scheduler struct {
 	routeSlack time.Duration // what it adds to a hedge delay, and twice what it adds to a timeout
 	message    wire.Message  // scratch space for sending
 
-	peers   peerSet
-	budget  budget
-	fetches map[piece.Name]*fetch
-	active  []*fetch // the values of fetches; finish moves the last into a gap, so a loop that may end one runs backwards
-	backlog backlog
-	yield   Yield
+	peers       peerSet
+	hedgeBudget hedgeBudget
+	fetches     map[piece.Name]*fetch
+	active      []*fetch // the values of fetches; finish moves the last into a gap, so a loop that may end one runs backwards
+	backlog     backlog
+	yield       Yield
 
-	shares           []*share // of the guests that wait
+	flows            []*flow // of the guests that wait
 	window           window
 	firstGuest       wire.Guest    // the label of guest 0, which differs from host to host
 	behind, stranded bool          // see watchGuests; as of the last tick
@@ -181,7 +181,7 @@ func (s *Scheduler) Tick() {
 	late := s.now-s.nextTick > s.tickInterval()
 	s.overslept = late && !s.overslept
 	if late {
-		s.extendPatience(s.now - s.nextTick)
+		s.extendTimeout(s.now - s.nextTick)
 	}
 	s.nextTick = s.now + s.tickInterval()
 	s.sendBatches()

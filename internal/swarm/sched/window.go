@@ -50,11 +50,11 @@ func (s *Scheduler) forDistance(bytes int) int { return bytes * int(1+s.routeDis
 // guestsWindow is the part of the window that guests may fill.
 func (s *Scheduler) guestsWindow() int { return min(s.window.bytes, s.forDistance(demandWindow)) }
 
-// guessWindow is what the guests' own pieces leave of the window.
-func (s *Scheduler) guessWindow() int {
+// speculationWindow is what the guests' own pieces leave of the window.
+func (s *Scheduler) speculationWindow() int {
 	left := s.window.bytes
-	for _, sh := range s.shares {
-		left -= sh.inFlight
+	for _, fl := range s.flows {
+		left -= fl.inFlight
 	}
 	return left
 }

@@ -8,7 +8,7 @@ import (
 
 const (
 	readDeadline = 2 * time.Second
-	readPatience = 10 * time.Minute
+	readTimeout  = 10 * time.Minute
 	never        = time.Duration(math.MaxInt64)
 )
 
@@ -150,7 +150,7 @@ func (c *checker) service(d *Disk) {
 			c.Judged["writes refused at a limit"]++
 		case (op.Full || op.Virtio && op.Error != "" && !op.Broken) && (op.Kind == Write || op.Kind == Zero) && c.full(op.Span, d.Host):
 			c.Judged["writes refused on a full disk"]++
-		case op.Kind == Read && op.Error != "" && !op.Broken && c.outOfPatience(d.Host, op.Span):
+		case op.Kind == Read && op.Error != "" && !op.Broken && c.timedOut(d.Host, op.Span):
 			c.Judged["reads that failed after ten minutes without origins"]++
 		case op.Error != "":
 			promise := KeptWrites
@@ -200,12 +200,12 @@ func (c *checker) greedySpans(host string) (spans []Span) {
 	return spans
 }
 
-// outOfPatience reports whether a read waited for ten minutes, and one fault kept its host from every origin for nearly
+// timedOut reports whether a read waited for ten minutes, and one fault kept its host from every origin for nearly
 // all of it. The slack is for a link that is dialled again only some seconds after the fault. A crawl excuses nothing.
-func (c *checker) outOfPatience(host string, read Span) bool {
+func (c *checker) timedOut(host string, read Span) bool {
 	const slack = 10 * time.Second
-	return read.took() >= readPatience && slices.ContainsFunc(c.faultsIn(read), func(f Fault) bool {
-		return f.Kind != "crawl" && c.isolated([]Fault{f}, host) && min(f.End, read.End)-max(f.Start, read.Start) >= readPatience-slack
+	return read.took() >= readTimeout && slices.ContainsFunc(c.faultsIn(read), func(f Fault) bool {
+		return f.Kind != "crawl" && c.isolated([]Fault{f}, host) && min(f.End, read.End)-max(f.Start, read.Start) >= readTimeout-slack
 	})
 }
 

@@ -3,8 +3,8 @@ package check
 import "time"
 
 const (
-	// reportPatience is how long run tries to tell a node that is down how its job ended.
-	reportPatience = 15 * time.Second
+	// reportTimeout is how long run tries to tell a node that is down how its job ended.
+	reportTimeout = 15 * time.Second
 	// sweepSlack is how late a sound node may be in ending a disk: a second, and the rest for a busy machine.
 	sweepSlack = 10 * time.Second
 )
@@ -46,7 +46,7 @@ func (c *checker) job(j *Job) {
 		c.violate(KeptWrites, "%s on %s: run exited with %d at %v", j.VM, j.Host, j.Exit, j.Ending)
 	}
 	mustKeep := j.WasKept || j.KeepOnFailure && !j.Passed
-	mayKeep := mustKeep || j.KeepOnFailure && (j.PowerLost || j.Ending.took() >= reportPatience)
+	mayKeep := mustKeep || j.KeepOnFailure && (j.PowerLost || j.Ending.took() >= reportTimeout)
 	for _, s := range j.Sightings {
 		used := j.Ending.Start
 		if c.nextPowerLoss(j.Host, s.LastUse.Start) > s.End { // a use is not noted durably

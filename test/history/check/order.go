@@ -8,8 +8,8 @@ import (
 	"github.com/anishathalye/porcupine"
 )
 
-// searchPatience bounds the search for one word's order. A sound record takes milliseconds.
-const searchPatience = time.Minute
+// searchTimeout bounds the search for one word's order. A sound record takes milliseconds.
+const searchTimeout = time.Minute
 
 // step is what one command did to a name or a tag, or saw of it.
 type step[State comparable] struct {
@@ -48,7 +48,7 @@ func linearize[State comparable](c *checker, word string, steps []step[State]) {
 		},
 		Equal: func(a, b any) bool { return a == b },
 	}).ToModel()
-	result, info := porcupine.CheckOperationsVerbose(model, history, searchPatience)
+	result, info := porcupine.CheckOperationsVerbose(model, history, searchTimeout)
 	if result == porcupine.Ok {
 		return
 	}

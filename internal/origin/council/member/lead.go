@@ -114,7 +114,7 @@ func (m *Member) nextSeatChange() *SeatChange {
 	for _, id := range m.state.ids() {
 		switch seat, h := m.state.Seats[id], m.healthOf(id); {
 		case id == m.id:
-		case seat.Voter && len(m.state.voters()) > 2 && m.now-h.saving > m.config.Patience, !seat.Voter && m.now-h.heard > m.config.Patience:
+		case seat.Voter && len(m.state.voters()) > 2 && m.now-h.saving > m.config.Timeout, !seat.Voter && m.now-h.heard > m.config.Timeout:
 			return &SeatChange{ID: id}
 		case !seat.Voter && m.sound(id) && saved[id] >= m.state.Index:
 			return &SeatChange{ID: id, Seat: &Seat{seat.Addr, true}}

@@ -24,9 +24,9 @@ type Config struct {
 	Logger  *slog.Logger
 	Rand    *rand.Rand
 
-	Tail     int           // how many entries lie between two snapshots
-	Patience time.Duration // how long a member may be silent, or unable to save, and keep its seat
-	Without  Without
+	Tail    int           // how many entries lie between two snapshots
+	Timeout time.Duration // how long a member may be silent, or unable to save, and keep its seat
+	Without Without
 }
 
 // Without switches rules off. Each is needed for safety, so only the tests that show this set one; see journal/council.md.

@@ -42,7 +42,7 @@ type storm struct {
 // runStorm returns what went wrong, or "".
 func runStorm(seed uint64, without member.Without, load workload) (wrong string, counts map[string]int) {
 	s := &storm{farm: newFarm(seed, []int{2, 3, 3, 5}[seed%4], load), raging: true}
-	s.without, s.patience = without, oneOf(s.farm, 5*time.Second, time.Second, 400*ms)
+	s.without, s.timeout = without, oneOf(s.farm, 5*time.Second, time.Second, 400*ms)
 	load.begin(s.farm)
 	s.beginFarm()
 	late, aim, kinds := oneOf(s.farm, 0, .002, .02), oneOf(s.farm, 0, .002, .02), s.rand.Perm(len(faults))[:2+s.rand.IntN(len(faults)-1)]

@@ -29,10 +29,10 @@ const (
 // A farm is some machines, their disks and their network, in simulated time. All chance comes from its seed.
 // It runs in one goroutine, so the race detector, which makes it five times slower, leaves it out.
 type farm struct {
-	rand     *rand.Rand
-	without  member.Without
-	patience time.Duration
-	app      application
+	rand    *rand.Rand
+	without member.Without
+	timeout time.Duration
+	app     application
 
 	now      time.Duration
 	events   events
@@ -87,7 +87,7 @@ type process struct {
 
 func newFarm(seed uint64, size int, app application) *farm {
 	f := &farm{
-		rand: rand.New(rand.NewPCG(seed, uint64(size))), patience: 5 * time.Second, app: app,
+		rand: rand.New(rand.NewPCG(seed, uint64(size))), timeout: 5 * time.Second, app: app,
 		cut: map[[2]*machine]int{}, slow: map[[2]*machine]time.Duration{}, applied: map[uint64]string{}, counts: map[string]int{},
 	}
 	names := strings.Split("abcde"[:size], "")
@@ -211,7 +211,7 @@ func (m *machine) start() {
 	var err error
 	p.Member, err = member.Start(member.Config{
 		Peers: m.peers, Machine: witnessed{p.state, m.farm}, Seed: func() []byte { return m.app.seed(m) }, Found: m.app.found,
-		Logger: logger, Rand: m.rand, Tail: 10, Patience: m.patience, Without: m.without,
+		Logger: logger, Rand: m.rand, Tail: 10, Timeout: m.timeout, Without: m.without,
 	}, m.disk, nil)
 	if err != nil {
 		panic(err)

@@ -14,7 +14,7 @@ import (
 )
 
 func TestAStoppedNodeIsGivenUpAndLeftNoCommand(t *testing.T) {
-	client := Client{Data: t.TempDir(), patience: 300 * time.Millisecond}
+	client := Client{Data: t.TempDir(), timeout: 300 * time.Millisecond}
 	listener := must.Get(Listen(Socket(client.Data), nil)) // a stopped process's socket still takes connections
 	defer listener.Close()
 	if _, err := client.Detach(t.Context(), Detach{VM: "precious"}); !errors.Is(err, ErrGaveUp) || !errors.Is(err, NodeDown) || !retry.Worthwhile(err) {
@@ -34,7 +34,7 @@ func TestACallWaitsForANodeThatAnswersOthers(t *testing.T) {
 			probed <- struct{}{}
 		} else {
 			must.Get(io.ReadAll(r.Body))
-			for range probesPerPatience + 2 {
+			for range probesPerTimeout + 2 {
 				select {
 				case <-probed:
 				case <-r.Context().Done():
@@ -43,6 +43,6 @@ func TestACallWaitsForANodeThatAnswersOthers(t *testing.T) {
 		}
 		fmt.Fprint(w, "null")
 	}))
-	client.patience = 2 * time.Second
+	client.timeout = 2 * time.Second
 	must.Get(client.Detach(t.Context(), Detach{VM: "vm"}))
 }

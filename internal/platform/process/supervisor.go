@@ -20,24 +20,24 @@ const (
 	orderDelay = time.Second
 )
 
-// keeper is the command's parent. It passes on Run's signals, and ends the job's other processes when the command has ended.
+// supervisor is the command's parent. It passes on Run's signals, and ends the job's other processes when the command has ended.
 //
-// The kernel does not tell Run whether a signal was sent to its whole process group, and so to the command too. The keeper is
+// The kernel does not tell Run whether a signal was sent to its whole process group, and so to the command too. The supervisor is
 // in that group, so it holds back a signal that both it and the witness have had. In doubt it passes one on: a second copy does
 // less harm than none.
-type keeper struct {
+type supervisor struct {
 	command    int // its PID, until it has been reaped
 	code       int
-	mayEnd     bool             // Run has ordered the end of the leftovers
-	orders     chan keeperOrder // closed once Run's process has gone
+	mayEnd     bool                 // Run has ordered the end of the leftovers
+	orders     chan supervisorOrder // closed once Run's process has gone
 	childEnded chan os.Signal
 	signals    chan os.Signal
 	got        lateSignals // since the command started
 }
 
-// keep must run on the main thread, whose end makes the kernel kill the command.
-func keep(line, gate *os.File) {
-	k := &keeper{orders: make(chan keeperOrder), childEnded: make(chan os.Signal, 1), signals: catch(), got: lateSignals{}}
+// supervise must run on the main thread, whose end makes the kernel kill the command.
+func supervise(line, gate *os.File) {
+	k := &supervisor{orders: make(chan supervisorOrder), childEnded: make(chan os.Signal, 1), signals: catch(), got: lateSignals{}}
 	signal.Notify(k.childEnded, syscall.SIGCHLD)
 	unix.CloseOnExec(int(line.Fd()))
 	orders, reports := gob.NewDecoder(line), gob.NewEncoder(line) // a report fails only if Run has gone, which the orders show
@@ -49,7 +49,7 @@ func keep(line, gate *os.File) {
 	go func() {
 		defer close(k.orders)
 		for {
-			var order keeperOrder
+			var order supervisorOrder
 			if orders.Decode(&order) != nil {
 				return
 			}
@@ -72,7 +72,7 @@ func keep(line, gate *os.File) {
 }
 
 // start leaves the command in Run's process group, where the terminal and the caller expect it.
-func (k *keeper) start(orders *gob.Decoder, gate *os.File) (err error) {
+func (k *supervisor) start(orders *gob.Decoder, gate *os.File) (err error) {
 	var order startOrder
 	_, err = io.Copy(io.Discard, gate)
 	if err := errors.Join(err, gate.Close(), orders.Decode(&order), adoptOrphans()); err != nil {
@@ -87,7 +87,7 @@ func (k *keeper) start(orders *gob.Decoder, gate *os.File) (err error) {
 }
 
 // serve passes on signals while busy holds, until the deadline. It reports whether Run's process is still there.
-func (k *keeper) serve(deadline <-chan time.Time, busy func() bool) bool {
+func (k *supervisor) serve(deadline <-chan time.Time, busy func() bool) bool {
 	for busy() {
 		select {
 		case <-k.childEnded:
@@ -111,13 +111,13 @@ func (k *keeper) serve(deadline <-chan time.Time, busy func() bool) bool {
 	return true
 }
 
-// claim returns those of the signals that the keeper has just had, and forgets them.
-func (k *keeper) claim(signals signalSet) signalSet {
+// claim returns those of the signals that the supervisor has just had, and forgets them.
+func (k *supervisor) claim(signals signalSet) signalSet {
 	k.got.note(collect(k.signals))
 	return k.got.take(signals)
 }
 
-func (k *keeper) pass(s syscall.Signal, groupGot bool) {
+func (k *supervisor) pass(s syscall.Signal, groupGot bool) {
 	if k.command == 0 {
 		return
 	}
@@ -134,7 +134,7 @@ func (k *keeper) pass(s syscall.Signal, groupGot bool) {
 }
 
 // reap collects the children that have ended, and reports whether any is left.
-func (k *keeper) reap() bool {
+func (k *supervisor) reap() bool {
 	for {
 		var status syscall.WaitStatus
 		pid, err := syscall.Wait4(-1, &status, syscall.WNOHANG|syscall.WALL, nil)

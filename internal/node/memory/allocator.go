@@ -29,8 +29,8 @@ const (
 	reserved = program + slabsPerLook*slab.Size
 )
 
-// Keeper shares out what Go's heap leaves of a budget: to unwritten pieces, then decoded ones, then slabs that are kept ready.
-type Keeper struct {
+// Allocator shares out what Go's heap leaves of a budget: to unwritten pieces, then decoded ones, then slabs that are kept ready.
+type Allocator struct {
 	Slabs slab.Pool
 
 	budget    Budget
@@ -55,93 +55,93 @@ type usage struct {
 	machine, available int64 // or those of a cgroup that is fuller
 }
 
-// NewKeeper returns a keeper that holds nothing yet.
-func NewKeeper(budget Budget) *Keeper {
+// NewAllocator returns an allocator that holds nothing yet.
+func NewAllocator(budget Budget) *Allocator {
 	mounts, _ := procfs.GetMounts() // with no /proc, no limit is known
 	groups := limitedGroups(os.DirFS("/"), mounts)
-	return &Keeper{Slabs: slab.Pool{Low: make(chan struct{}, 1)}, budget: budget, measure: func() usage { return measure(groups) }, contended: pressure.Contended}
+	return &Allocator{Slabs: slab.Pool{Low: make(chan struct{}, 1)}, budget: budget, measure: func() usage { return measure(groups) }, contended: pressure.Contended}
 }
 
 // ExpectImage says how large the largest image is. No boot needs more than that kept ready.
-func (k *Keeper) ExpectImage(size int64) { k.largest.Store(size) }
+func (a *Allocator) ExpectImage(size int64) { a.largest.Store(size) }
 
 // Decoded returns how much decoded pieces may take now, given what they hold.
-func (k *Keeper) Decoded(held int64) int64 {
-	free, _ := k.divide()
+func (a *Allocator) Decoded(held int64) int64 {
+	free, _ := a.divide()
 	return max(held+free, leastDecoded)
 }
 
 // Unwritten is how much of new pieces may wait for the cache's disk. The cache asks as they arrive, and decoded pieces make way.
-func (k *Keeper) Unwritten(decoded Decoded) int64 {
-	if taken, _ := k.Slabs.Bytes(); taken > k.divided.Load()+slabsPerLook*slab.Size {
+func (a *Allocator) Unwritten(decoded Decoded) int64 {
+	if taken, _ := a.Slabs.Bytes(); taken > a.divided.Load()+slabsPerLook*slab.Size {
 		decoded.HeedLimit()
 	}
 	if !decoded.InUse() {
 		return 0
 	}
-	return k.unwritten.Load()
+	return a.unwritten.Load()
 }
 
 // divide returns how much more the slabs in use may take, which may be negative, and whether the machine has memory in plenty.
 // Slabs in use give way when under a sixteenth of the machine's memory is available, and ready ones under a quarter.
 // Plenty is a half: the gap keeps many nodes on one machine from taking and giving up by turns.
-func (k *Keeper) divide() (free int64, plenty bool) {
-	now := k.measure()
-	taken, ready := k.Slabs.Bytes()
-	k.divided.Store(taken)
-	unspent := int64(k.budget) - reserved - now.runtime - taken
+func (a *Allocator) divide() (free int64, plenty bool) {
+	now := a.measure()
+	taken, ready := a.Slabs.Bytes()
+	a.divided.Store(taken)
+	unspent := int64(a.budget) - reserved - now.runtime - taken
 	free = min(unspent, ready+now.available-now.machine/16)
 	// A small budget is all spent on decoded pieces.
-	k.unwritten.Store(max(0, (taken+free)/3-64<<20))
+	a.unwritten.Store(max(0, (taken+free)/3-64<<20))
 	// Some is left for the heap, which grows as a boot begins.
-	wanted := min(unspent-int64(k.budget)/16, max(firstBoot-taken, nextRelease), k.largest.Load())
+	wanted := min(unspent-int64(a.budget)/16, max(firstBoot-taken, nextRelease), a.largest.Load())
 	if now.available < now.machine/4 {
 		wanted = 0
 	}
-	k.Slabs.Want(wanted)
+	a.Slabs.Want(wanted)
 	return free, now.available > now.machine/2
 }
 
 // Run makes slabs ready whenever the host is idle, so that a boot does not pay for their first touch. It returns when ctx ends.
-func (k *Keeper) Run(ctx context.Context, decoded Decoded) {
-	defer k.Slabs.Want(0)
-	defer k.ExpectImage(0)
+func (a *Allocator) Run(ctx context.Context, decoded Decoded) {
+	defer a.Slabs.Want(0)
+	defer a.ExpectImage(0)
 	for ctx.Err() == nil {
 		select {
-		case <-time.After(k.prepare(ctx, decoded)):
-		case <-k.Slabs.Low:
-			k.extendRunway()
+		case <-time.After(a.prepare(ctx, decoded)):
+		case <-a.Slabs.Low:
+			a.extendRunway()
 		case <-ctx.Done():
 		}
 	}
 }
 
 // extendRunway touches the next few slabs even on a busy host. They are about to be taken, and no guest or link should wait for that.
-func (k *Keeper) extendRunway() {
-	for _, ready := k.Slabs.Bytes(); ready < slab.Runway && k.Slabs.Prepare(); {
-		_, ready = k.Slabs.Bytes()
+func (a *Allocator) extendRunway() {
+	for _, ready := a.Slabs.Bytes(); ready < slab.Runway && a.Slabs.Prepare(); {
+		_, ready = a.Slabs.Bytes()
 	}
 }
 
 // prepare returns when to try again. Processors come and go faster than memory and guests do.
-func (k *Keeper) prepare(ctx context.Context, decoded Decoded) time.Duration {
+func (a *Allocator) prepare(ctx context.Context, decoded Decoded) time.Duration {
 	const forProcessor, forOthers = 200 * time.Millisecond, time.Second
 	if decoded.InUse() {
-		k.usedAt = time.Now()
+		a.usedAt = time.Now()
 	}
 	for made := 0; ctx.Err() == nil; made++ {
 		if made%slabsPerLook == 0 {
-			if _, plenty := k.divide(); !plenty {
+			if _, plenty := a.divide(); !plenty {
 				break
 			}
 		}
-		if !k.Slabs.Lacks() || decoded.InUse() || time.Since(k.usedAt) < settleTime {
+		if !a.Slabs.Lacks() || decoded.InUse() || time.Since(a.usedAt) < settleTime {
 			break
 		}
-		if k.contended() {
+		if a.contended() {
 			return forProcessor
 		}
-		if !k.Slabs.Prepare() {
+		if !a.Slabs.Prepare() {
 			break
 		}
 	}

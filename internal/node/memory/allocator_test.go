@@ -10,15 +10,15 @@ import (
 	"swarmboot/internal/platform/slab"
 )
 
-func keeperWith(budget Budget, now usage) *Keeper {
-	k := NewKeeper(budget)
-	k.measure = func() usage { return now }
-	return k
+func allocatorWith(budget Budget, now usage) *Allocator {
+	a := NewAllocator(budget)
+	a.measure = func() usage { return now }
+	return a
 }
 
-func take(k *Keeper, bytes int64) {
+func take(a *Allocator, bytes int64) {
 	for range bytes / slab.Size {
-		k.Slabs.Take()
+		a.Slabs.Take()
 	}
 }
 
@@ -30,9 +30,9 @@ func TestDecodedPiecesGetWhatIsLeft(t *testing.T) {
 		{800 * mib, 0, 100 * mib, -300 * mib, 500 * mib},
 		{800 * mib, 0, 100 * mib, -2 * gib, leastDecoded},
 	} {
-		k := keeperWith(gib, usage{runtime: c.runtime, machine: 64 * gib, available: 4*gib + c.spare})
-		take(k, c.held+c.unwritten)
-		if got := k.Decoded(c.held); got != c.want {
+		a := allocatorWith(gib, usage{runtime: c.runtime, machine: 64 * gib, available: 4*gib + c.spare})
+		take(a, c.held+c.unwritten)
+		if got := a.Decoded(c.held); got != c.want {
 			t.Errorf("%+v: got %d", c, got)
 		}
 	}
@@ -50,42 +50,42 @@ func (s *fakeSet) InUse() bool { return s.inUse.Load() }
 func (s *fakeSet) HeedLimit()  { s.heeded.Add(1) }
 
 func TestDecodedPiecesMakeWayAsUnwrittenOnesArrive(t *testing.T) {
-	k, set := keeperWith(gib, usage{machine: 64 * gib, available: 60 * gib}), new(fakeSet)
-	k.Decoded(0)
-	if got := k.Unwritten(set); got != 0 {
+	a, set := allocatorWith(gib, usage{machine: 64 * gib, available: 60 * gib}), new(fakeSet)
+	a.Decoded(0)
+	if got := a.Unwritten(set); got != 0 {
 		t.Errorf("%d bytes may linger while no guest reads", got)
 	}
 	set.inUse.Store(true)
-	if got := k.Unwritten(set); got < gib/5 || got > gib/3 || set.heeded.Load() != 0 {
+	if got := a.Unwritten(set); got < gib/5 || got > gib/3 || set.heeded.Load() != 0 {
 		t.Errorf("%d bytes may linger", got)
 	}
-	take(k, 20*mib)
-	k.Unwritten(set)
+	take(a, 20*mib)
+	a.Unwritten(set)
 	if set.heeded.Load() != 1 {
 		t.Error("the set was not told")
 	}
 }
 
-// machine has keepers that see each other's ready slabs as memory in use.
+// machine has allocators that see each other's ready slabs as memory in use.
 type machine struct {
-	keepers   []*Keeper
-	others    atomic.Int64 // bytes that other programs use
-	contended atomic.Bool
-	set       fakeSet
+	allocators []*Allocator
+	others     atomic.Int64 // bytes that other programs use
+	contended  atomic.Bool
+	set        fakeSet
 }
 
 func withMachine(t *testing.T, size int64, nodes int, budget Budget, test func(m *machine)) {
 	synctest.Test(t, func(t *testing.T) {
 		m := new(machine)
 		for range nodes {
-			k := NewKeeper(budget)
-			k.contended = m.contended.Load
-			k.measure = func() usage { return usage{machine: size, available: size - m.others.Load() - m.ready()} }
-			m.keepers = append(m.keepers, k)
+			a := NewAllocator(budget)
+			a.contended = m.contended.Load
+			a.measure = func() usage { return usage{machine: size, available: size - m.others.Load() - m.ready()} }
+			m.allocators = append(m.allocators, a)
 		}
 		ctx, stop := context.WithCancel(t.Context())
-		for _, k := range m.keepers {
-			go k.Run(ctx, &m.set)
+		for _, a := range m.allocators {
+			go a.Run(ctx, &m.set)
 			time.Sleep(time.Millisecond)
 		}
 		test(m)
@@ -97,8 +97,8 @@ func withMachine(t *testing.T, size int64, nodes int, budget Budget, test func(m
 }
 
 func (m *machine) ready() (total int64) {
-	for _, k := range m.keepers {
-		_, ready := k.Slabs.Bytes()
+	for _, a := range m.allocators {
+		_, ready := a.Slabs.Bytes()
 		total += ready
 	}
 	return total
@@ -118,19 +118,19 @@ func TestOnlyAnIdleHostMakesMemoryReadyAndWithinItsBudget(t *testing.T) {
 				t.Errorf("%s, %d bytes are ready, want %d", when, got, want)
 			}
 		}
-		k := m.keepers[0]
+		a := m.allocators[0]
 		expect("with no image", 0)
 		m.set.inUse.Store(true)
-		k.ExpectImage(10 * mib)
+		a.ExpectImage(10 * mib)
 		expect("while guests read", 0)
 		m.contended.Store(true)
 		m.set.inUse.Store(false)
 		expect("with no processor to spare", 0)
 		m.contended.Store(false)
 		expect("for a small image", 10*mib)
-		k.ExpectImage(30 * gib)
+		a.ExpectImage(30 * gib)
 		expect("for a large image", 80*mib)
-		take(k, 60*mib)
+		take(a, 60*mib)
 		expect("beside slabs in use", 20*mib)
 	})
 }
@@ -138,8 +138,8 @@ func TestOnlyAnIdleHostMakesMemoryReadyAndWithinItsBudget(t *testing.T) {
 func TestManyIdleNodesLeaveHalfOfTheirMachineAndGiveWay(t *testing.T) {
 	const size = 256 * mib
 	withMachine(t, size, 400, 4*gib, func(m *machine) {
-		for _, k := range m.keepers {
-			k.ExpectImage(30 * gib)
+		for _, a := range m.allocators {
+			a.ExpectImage(30 * gib)
 		}
 		ready := m.settled()
 		if ready < size/4 || ready > size/2+slabsPerLook*slab.Size {

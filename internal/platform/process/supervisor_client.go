@@ -17,8 +17,8 @@ import (
 	"swarmboot/internal/platform/retry"
 )
 
-// keeperClient is Run's side of a keeper.
-type keeperClient struct {
+// supervisorClient is Run's side of a supervisor.
+type supervisorClient struct {
 	sending sync.Mutex
 	orders  *gob.Encoder
 	ended   chan ending
@@ -30,8 +30,8 @@ type ending struct {
 	err     error
 }
 
-// startKeeper starts a keeper with cmd's files, folder and environment, and has it start the command.
-func startKeeper(cmd *exec.Cmd, hooks Hooks) (*keeperClient, error) {
+// startSupervisor starts a supervisor with cmd's files, folder and environment, and has it start the command.
+func startSupervisor(cmd *exec.Cmd, hooks Hooks) (*supervisorClient, error) {
 	if cmd.Err != nil {
 		return nil, cmd.Err
 	}
@@ -56,14 +56,14 @@ func startKeeper(cmd *exec.Cmd, hooks Hooks) (*keeperClient, error) {
 	if err != nil {
 		return nil, retry.Later(errors.Join(err, line.Close()))
 	}
-	k := &keeperClient{orders: gob.NewEncoder(line), ended: make(chan ending, 1)}
-	_ = k.orders.Encode(startOrder{cmd.Path, cmd.Args, cmd.Environ()}) // if the keeper has died, await finds out
+	k := &supervisorClient{orders: gob.NewEncoder(line), ended: make(chan ending, 1)}
+	_ = k.orders.Encode(startOrder{cmd.Path, cmd.Args, cmd.Environ()}) // if the supervisor has died, await finds out
 	go func() { k.ended <- k.await(guard, line, hooks) }()
 	return k, nil
 }
 
 // await returns once both helpers have gone.
-func (k *keeperClient) await(guard *exec.Cmd, line *os.File, hooks Hooks) ending {
+func (k *supervisorClient) await(guard *exec.Cmd, line *os.File, hooks Hooks) ending {
 	defer line.Close()
 	id := Of(guard.Process.Pid)
 	reports := gob.NewDecoder(line)
@@ -76,7 +76,7 @@ func (k *keeperClient) await(guard *exec.Cmd, line *os.File, hooks Hooks) ending
 	if endErr == nil && failIfStopped(end.Code, end.Signals) == 0 {
 		hooks.Succeeded(end.leftovers)
 	}
-	k.send(keeperOrder{EndLeftovers: true})
+	k.send(supervisorOrder{EndLeftovers: true})
 	_, _ = io.Copy(io.Discard, line) // a reset is as good as an end
 	guardErr := guard.Wait()
 	if guardErr != nil { // both may have been killed
@@ -89,7 +89,7 @@ func (k *keeperClient) await(guard *exec.Cmd, line *os.File, hooks Hooks) ending
 		return ending{err: retry.Later(errors.New(start.Failure))}
 	case start.Failure != "":
 		return ending{err: errors.New(start.Failure)}
-	case endErr != nil: // the keeper's end has killed the command
+	case endErr != nil: // the supervisor's end has killed the command
 		return ending{code: 128 + int(syscall.SIGKILL)}
 	}
 	return ending{code: end.Code, signals: end.Signals}
@@ -106,7 +106,7 @@ func (r report) leftovers() []ID {
 	return descendantsOf(r.Adopter, 0)
 }
 
-func (k *keeperClient) send(order keeperOrder) {
+func (k *supervisorClient) send(order supervisorOrder) {
 	k.sending.Lock()
 	defer k.sending.Unlock()
 	_ = k.orders.Encode(order) // the job may just have ended

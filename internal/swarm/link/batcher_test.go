@@ -18,7 +18,7 @@ type origin struct {
 
 func newOrigin() *origin {
 	o := &origin{outbox: newOutbox(), written: make(chan int, 1)}
-	o.gatherer = &gatherer{send: o.write}
+	o.batcher = &batcher{send: o.write}
 	return o
 }
 
@@ -59,7 +59,7 @@ func TestRequestsWaitOnlyWhileTheWayToTheOriginHasAQueue(t *testing.T) {
 			{"a short queue", 0, 20 * ms, 0, 0},
 			{"a queue", 0, 20 * ms, 0, 10 * ms},
 			{"the same queue", 0, 4000 * ms, 0, 10 * ms},
-			{"a pause of the origin", 0, 0, 0, longestGather},
+			{"a pause of the origin", 0, 0, 0, longestBatchWait},
 			{"the queue's end", 0, 20 * ms, 0, 0},
 			{"a queue long ago", time.Second, 0, 0, 0},
 		} {

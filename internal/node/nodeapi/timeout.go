@@ -11,12 +11,12 @@ import (
 )
 
 const (
-	// Patience is how long a command waits for a node that gives no sign of life.
-	Patience = 15 * time.Second
+	// Timeout is how long a command waits for a node that gives no sign of life.
+	Timeout = 15 * time.Second
 	// longestCall is for a node that lives, but whose disk hangs. A sound one can sync a large overlay in that time.
 	longestCall = 5 * time.Minute
-	// probesPerPatience makes a call that takes over a second ask whether the node lives.
-	probesPerPatience = 15
+	// probesPerTimeout makes a call that takes over a second ask whether the node lives.
+	probesPerTimeout = 15
 )
 
 // ErrGaveUp is in the NodeDown of a call that has already waited for as long as it should.
@@ -33,10 +33,10 @@ func longCall[Out any](ctx context.Context, c Client, method, name string, in an
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
-		patience := cmp.Or(c.patience, Patience)
-		every := patience / probesPerPatience
+		timeout := cmp.Or(c.timeout, Timeout)
+		every := timeout / probesPerTimeout
 		for retry.Sleep(ctx, every) {
-			if !c.answersWithin(ctx, patience-every, every) {
+			if !c.answersWithin(ctx, timeout-every, every) {
 				cancel(ErrGaveUp)
 			}
 		}
