@@ -1,4 +1,3 @@
-// Package nbd serves a device over the Network Block Device protocol, and has a client for it.
 package nbd
 
 import (

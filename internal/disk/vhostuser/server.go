@@ -1,5 +1,3 @@
-// Package vhostuser serves a device as a vhost-user-blk back end: the hypervisor shares its guest's memory, and the guest's
-// driver puts requests in rings there, which this process serves with no copy in between.
 package vhostuser
 
 import (

@@ -1,4 +1,3 @@
-// Package publish turns a disk image into pieces and an index, and gives the result a name.
 package publish
 
 import (

@@ -1,4 +1,3 @@
-// Package memory divides a node's one memory budget, and says how much of it the machine can spare.
 package memory
 
 import "github.com/KimMachineGun/automemlimit/memlimit"

@@ -1,5 +1,3 @@
-// Package prefetch decides what a host fetches before its guests ask. It is policy only:
-// the swarm does the fetching, and no read depends on anything here. See docs/prefetch.md.
 package prefetch
 
 import (

@@ -1,5 +1,3 @@
-// Package dashboard turns the hosts' reports into an operator's view of the farm.
-// It runs on an origin, beside the paths of pieces and check-ins and never on them.
 package dashboard
 
 import (

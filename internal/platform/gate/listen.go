@@ -1,4 +1,7 @@
 // Package gate is how TCP connections begin: every port accepts through it, and links and the control client dial through it.
+//
+// Connections that have proved no key get an eighth of a daemon's descriptors at each port, and at most 256. Each may send 8 KiB.
+// No connection between machines gets the last eighth of the descriptors, or the last 512, which are kept for files.
 package gate
 
 import (

@@ -1,7 +1,3 @@
-// Package keys holds a farm's key files and makes TLS 1.3 configurations from them.
-//
-// A farm is an Ed25519 key. It signs one certificate for each holder, and a peer is whatever
-// role a trusted farm has signed for it, until that farm revokes it. Host names play no part, and clocks only for keys that expire.
 package keys
 
 import (

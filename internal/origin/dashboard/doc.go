@@ -1,0 +1,35 @@
+// Package dashboard turns the hosts' reports into an operator's view of the farm.
+// It runs on an origin, beside the paths of pieces and check-ins and never on them.
+//
+// # What an origin remembers
+//
+// Hosts report to every origin once a second. An origin remembers at most 20,000 VMs that have ended. Trouble that has passed stays
+// visible for a minute, a VM that ended in trouble for an hour, and a missing host for a day.
+//
+// When an origin restarts, it keeps each host's last report, from which its counts start, and forgets the VMs that had ended well. It marks
+// a storm of which it may lack some VMs as "in part", and that image's whole wait as unknown. It counts an event when it hears of it, so an
+// alert can fire again when an origin returns from a pause or a cut.
+//
+// # How a boot is timed
+//
+// A node sees only the disk, so it times a boot from the start of the attach to the guest's last read of a new piece. After a lull of 5 s,
+// the guest counts as booted. If it reads a tenth more pieces within a minute, the boot continues. A kept disk that is resumed counts as a
+// new VM, whose boot is timed from the resume. A disk that was never read counts as started, and not as done.
+//
+// An image's slowest boot is that of its latest storm, which ends after 3 s with no boot. Its whole wait runs from the start of its publish
+// to the end of the last of its first boots, which end after two minutes with no boot.
+//
+// # What a VM waited for
+//
+// A VM's worst wait is its attach, or its longest read or stall, during its boot or after it. Its waiting is divided among these parties:
+//
+//   - The attach, from the start of the command that made the disk until the disk was ready. Over 2 s, the job counts as held up. A --wait
+//     for the image does not count, and neither do earlier tries that failed.
+//   - The node, while it was paused or down.
+//   - The origins, while a read waited for one, also through a peer, or took over 0.4 s while no origin could be asked.
+//   - Peers, or the disk, while a read waited for other hosts or for the host's own cache.
+//
+// A node that is paused or down cannot time reads, or tell whether the guest wanted its disk meanwhile. It measures that stall to within
+// half a second. After a restart, the stall lasts until the guest reconnects, unless it does so later than QEMU's next try. After a pause,
+// each disk that has reads waiting counts the first of them as having waited for all of the pause.
+package dashboard
