@@ -12,7 +12,7 @@ comparison. [performance.md](../docs/performance.md) has the current figures.
 | Dragonfly | Parents that a scheduler picks for each download | Nothing that is specific to a boot | **Measured once**, outside this repository |
 | DADI | Its parent in a tree for each image layer | Replaying a recorded start | **Read**; never run here |
 
-In Swarmboot, every host can work out whom to ask for a [piece](../docs/terms.md) from the piece's hash and the list of hosts,
+In Swarmboot, every host can work out whom to ask for a [piece](../docs/architecture.md) from the piece's hash and the list of hosts,
 without consulting a server. Requests for one piece therefore meet at the same hosts and are merged, even in the first second,
 when nobody holds anything. Different pieces take different routes, so all hosts share the uploading. The price is that every host
 must know the list of hosts, and must relay pieces that its own guests may never read. [architecture.md](../docs/architecture.md) has the

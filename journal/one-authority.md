@@ -1,7 +1,7 @@
 # One authority for names
 
 A name used to have two homes, the store's files and the catalogue, and they were written apart. Most of the ways to lose or change
-a name lay between them. [The format](../docs/formats/catalog.md#changing-it) has today's rules, and each bug's file in `bugs/` has
+a name lay between them. [The format](../docs/formats/catalog.md) has today's rules, and each bug's file in `bugs/` has
 its own story.
 
 | Question | Choice | Why not otherwise |

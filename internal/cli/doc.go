@@ -39,4 +39,12 @@
 // for an image outlasts restarts of the origins, and those of the node that take up to 15 s. A host can wait for 256 images at once.
 // `drain` warns if the origins have not heard of it within 3 s. It also works if the host's disk has failed or hangs, and then warns that a
 // restart of the node may undo it.
+//
+// A --wait ends at once if the name has been removed or the host is drained.
+//
+// # Settings that are refused
+//
+// Besides what docs/settings.md lists, a command exits 2 for a limit under 1 MB or a rate under 100 kB/s that has no unit, a limit under
+// 4 KiB, a --size under 512 bytes, and for "store" and "to" from the same source. A stronger source also wins over the opposite flag in a
+// weaker one, as with --resume and --fresh. The lab takes no "origins" from the top of the config file.
 package cli

@@ -2,7 +2,7 @@
 
 ## Who found it
 
-A model tester, who was given the fix of [N1291](N1291-config-drive-refused-as-json.md) to break. 352526e has it too.
+A model tester, who was given the fix of [N1291](N1291-disk-that-starts-with-json-is-refused.md) to break. 352526e has it too.
 
 ## How it showed
 

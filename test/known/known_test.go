@@ -51,15 +51,20 @@ func idOf(script string) string {
 func TestTheKnownIssuesAreThoseWithAScript(t *testing.T) {
 	_, section, _ := strings.Cut(string(must.Get(os.ReadFile(root+"/README.md"))), "\n## Known issues\n")
 	section, _, _ = strings.Cut(section, "\n## ")
-	listed := regexp.MustCompile(`\b[NX]\d+\b`).FindAllString(section, -1)
+	// The README has the issues that can lose data or answer wrongly, and this page has the rest.
+	page := string(must.Get(os.ReadFile(root + "/docs/known-issues.md")))
+	listed := regexp.MustCompile(`\b[NX]\d+\b`).FindAllString(section+"\n"+page, -1)
 	var shown []string
 	for _, script := range scripts() {
 		shown = append(shown, idOf(script))
 		if !slices.Contains(listed, idOf(script)) {
-			t.Errorf("the README's known issues lack %s", idOf(script))
+			t.Errorf("neither the README's known issues nor docs/known-issues.md list %s", idOf(script))
 		}
 	}
-	for _, id := range listed {
+	for i, id := range listed {
+		if slices.Contains(listed[:i], id) {
+			t.Errorf("the known issue %s is listed twice", id)
+		}
 		if !slices.Contains(shown, id) {
 			t.Errorf("no script shows the known issue %s", id)
 		}

@@ -20,4 +20,8 @@
 // The client carries the others, and whatever the pipeline had not answered when it broke.
 //
 // A write is answered only after the node has answered it, and a sync only after the node's flush. The kernel's write-back cache is off.
+//
+// The server stays in the cgroup of the command that started it, and the node counts it as one writer. A job whose server is killed has
+// lost its disk. While the node is paused or hung, a program that waits for it cannot be killed unless the server is killed too.
+// Punching a hole in a file frees space.
 package diskpath

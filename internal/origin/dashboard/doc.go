@@ -32,4 +32,9 @@
 // A node that is paused or down cannot time reads, or tell whether the guest wanted its disk meanwhile. It measures that stall to within
 // half a second. After a restart, the stall lasts until the guest reconnects, unless it does so later than QEMU's next try. After a pause,
 // each disk that has reads waiting counts the first of them as having waited for all of the pause.
+//
+// # An origin's problems
+//
+// An origin is shown with a problem if its disk fails, it refuses tags, it has not reached another origin for 5 s, or a name has two
+// meanings. It also is if its key file is unusable, its key is not at the other origins' step of a rotation, or a caller has the wrong key.
 package dashboard
