@@ -63,4 +63,9 @@
 //
 // An origin keeps at most 56 MiB of prefetch plans, and about 100 MB of live profiles. Compiling a plan briefly takes 20 to 45 MiB for an
 // image of 30 GB, and at most four are compiled at once.
+//
+// # Ephemeral hosts
+//
+// Time in which the origins are off does not count toward an ephemeral host's silence. A forgotten host that returns keeps its disks,
+// unless their image was removed and gc has freed it meanwhile.
 package origin
