@@ -9,6 +9,12 @@ def linked_hosts(count, rack, memory="256MiB", cache="256MiB"):  # on machines 1
     hosts = range(10, 10 + count); ns.update({i: machine(i) for i in hosts})
     for i in hosts: daemon(f"n{i}", "node", "--listen", ip(i) + ":23131", "--data", f"n{i}", "--rack", f"r{rack(i)}", "--memory", memory, "--cache-size", cache, "--no-keep-awake", prefix=ns[i])
     until(lambda: all(status(f"n{i}").get("members") == count for i in hosts)); return hosts
+def near_and_far_origin():  # returns the near origin's process, and eleven disks of one host
+    global MTU; MTU = 9000  # so that far.py has fewer packets to carry
+    sh("echo 0 | tee /proc/sys/net/ipv4/conf/*/rp_filter >/dev/null; ip tuntap add far mode tun; ip link set far mtu 9000 txqueuelen 10000 up; ip route add default dev far table 7; ip rule add iif p1 lookup 7")
+    procs.append(sp.Popen([sys.executable, os.path.join(SRC, os.path.dirname(sys.argv[2]), "far.py")]))
+    two_origins(256); linked_hosts(4, lambda i: 0); disks = [Disk("rc1", f"vm{k}", "n10") for k in range(11)]; time.sleep(2)
+    return next(p for p in procs if "s0" in p.args), disks
 def limit(i, rate, burst="64k", inward=True, outward=True):
     tbf = f"root tbf rate {rate} burst {burst} latency 20ms"
     if inward: sh(f"tc qdisc replace dev p{i} {tbf}")
