@@ -64,6 +64,26 @@ func TestFaultsBetweenBootableAndSafe(t *testing.T) {
 	}
 }
 
+// An origin loses its packs while an early upload is unfinished. Then verify must fail, but only after it has copied what the other
+// origin has of that image. The check must catch one that has not.
+func TestVerifyDuringAnEarlyUpload(t *testing.T) {
+	skipInSoak(t)
+	t.Parallel()
+	s := newSetup(t)
+	s.hosts, s.plant = 1, "delay"
+	f := newFarm(t, s)
+	m, i := f.origins[0], &interval{farm: f, early: true, next: f.newImage(4)}
+	i.holdPublish("offer")
+	closely().Until(t, "the name is bootable", func() bool { return len(m.loggedImages()) > 0 })
+	i.kill()
+	losePacks := func(m *machine) error { return os.RemoveAll(filepath.Join(m.Data, "packs")) }
+	must.Pass(t, m.end(rig.Group.Stop, false), m.change(losePacks), m.verify(f.rig.Origins))
+	expectKept(t, check.Check(&f.record), "verifies during an early upload")
+
+	must.Pass(t, m.change(losePacks), m.verify(m.Only()))
+	expectBroken(t, check.Check(&f.record), check.KeptImages, true)
+}
+
 // An interval is a farm whose next release is bootable and cannot yet become safe. A guest stands on that release.
 type interval struct {
 	*farm
@@ -80,7 +100,7 @@ type interval struct {
 }
 
 func (f *farm) openInterval(rot, early bool) *interval {
-	host, i := f.hosts[0], &interval{farm: f, early: early, next: f.newImage(1), exit: make(chan int, 1)}
+	host, i := f.hosts[0], &interval{farm: f, early: early, next: f.newImage(1)}
 	must.Pass(f.t, host.end(rig.Group.Stop, false)) // so that it has no copy of any piece
 	f.release(0)
 	f.mustChange(check.Command{Verb: "tag", Name: "rc0", Tag: tag})
@@ -89,22 +109,12 @@ func (f *farm) openInterval(rot, early bool) *interval {
 		i.next, hold = f.newImage(4), "offer"
 	}
 	i.began = f.now()
-	for _, m := range f.origins {
-		if rot {
+	if rot {
+		for _, m := range f.origins {
 			must.Pass(f.t, m.end(rig.Group.Stop, false), m.change(i.rotReusedPiece), m.start(check.Life{}))
 		}
-		_, release := m.holdNext(hold)
-		i.releases = append(i.releases, release)
 	}
-	source, remove := f.saveImage(i.next)
-	f.t.Cleanup(remove)
-	i.args = f.toOrigins("--to", append(source, "--name", i.next.name, "--tag", tag, fmt.Sprint("--early=", early))...)
-	ctx, signal := context.WithCancel(f.t.Context())
-	i.signal = signal
-	go func() { i.exit <- i.publishNext(ctx) }()
-	for _, m := range f.origins {
-		closely().Until(f.t, "the publish is held up", exists(m.Data+".held"))
-	}
+	i.holdPublish(hold)
 	must.Pass(f.t, host.start(check.Life{}))
 	closely().Until(f.t, "the name is bootable", func() bool { i.guest = host.newGuest(i.next, "first", "first", 0); return i.guest != nil })
 	host.try(check.Command{Tag: tag})
@@ -114,6 +124,23 @@ func (f *farm) openInterval(rot, early bool) *interval {
 		i.readAll()
 	}
 	return i
+}
+
+// holdPublish begins to publish the next release, and returns once every origin holds it up at a step.
+func (i *interval) holdPublish(step string) {
+	for _, m := range i.origins {
+		_, release := m.holdNext(step)
+		i.releases = append(i.releases, release)
+	}
+	source, remove := i.saveImage(i.next)
+	i.t.Cleanup(remove)
+	i.args = i.toOrigins("--to", append(source, "--name", i.next.name, "--tag", tag, fmt.Sprint("--early=", i.early))...)
+	ctx, signal := context.WithCancel(i.t.Context())
+	i.signal, i.exit = signal, make(chan int, 1)
+	go func() { i.exit <- i.publishNext(ctx) }()
+	for _, m := range i.origins {
+		closely().Until(i.t, "the publish is held up", exists(m.Data+".held"))
+	}
 }
 
 // saveImage returns the arguments that publish an image from a file, which unlike a pipe is done in two stages.
@@ -219,9 +246,6 @@ func killAndRepeat(i *interval) {
 	i.kill()
 	if i.early {
 		i.readAll()
-		if _, exit := i.command(check.Command{Verb: "verify"}, nil, i.toOrigins("--origins", "--store", i.origins[0].Data)...); exit == 0 {
-			i.t.Error("verify passes a store that lacks the rest of the upload")
-		}
 	}
 	if i.plant == "skip-reread" {
 		i.awaitTag()

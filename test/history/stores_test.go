@@ -6,52 +6,43 @@ import (
 	"io/fs"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
+	"syscall"
+	"testing"
 	"time"
 
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/lab/rig"
+	"swarmboot/internal/origin/beside"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/test/history/check"
+	"swarmboot/test/must"
 )
 
-// noNotes keeps the test's own reading of a store from writing receipts and sums there. The origin's journal would not know of them,
-// and its replay would then fail on a file that the origin had opened.
-type noNotes struct{ vfs.FS }
+// readOnly refuses every change. A Store writes receipts for the damage that it finds, which the origin's journal would not know of.
+// The journal's replay would then fail on a file that the origin had opened.
+type readOnly struct{ vfs.FS }
 
-func holdsNotes(folder string) bool {
-	return slices.Contains([]string{"checked", "sums"}, filepath.Base(folder))
-}
+func (readOnly) MkdirAll(string, fs.FileMode) error { return syscall.EROFS }
+func (readOnly) Rename(_, _ string) error           { return syscall.EROFS }
+func (readOnly) Link(_, _ string) error             { return syscall.EROFS }
+func (readOnly) Remove(string) error                { return syscall.EROFS }
+func (readOnly) RemoveAll(string) error             { return syscall.EROFS }
 
-func (n noNotes) MkdirAll(path string, perm fs.FileMode) error {
-	if holdsNotes(path) {
-		return fs.ErrPermission
+func (r readOnly) OpenFile(path string, flag int, perm fs.FileMode) (vfs.File, error) {
+	if flag&(os.O_WRONLY|os.O_RDWR|os.O_CREATE|os.O_TRUNC) != 0 {
+		return nil, syscall.EROFS
 	}
-	return n.FS.MkdirAll(path, perm)
-}
-
-func (n noNotes) Remove(path string) error {
-	if holdsNotes(filepath.Dir(path)) {
-		return fs.ErrPermission
-	}
-	return n.FS.Remove(path)
-}
-
-func (n noNotes) OpenFile(path string, flag int, perm fs.FileMode) (vfs.File, error) {
-	if holdsNotes(filepath.Dir(path)) && flag&os.O_CREATE != 0 {
-		return nil, fs.ErrPermission
-	}
-	return n.FS.OpenFile(path, flag, perm)
+	return r.FS.OpenFile(path, flag, perm)
 }
 
 // readStore opens an origin's store, which may be in use.
 func (m *machine) readStore(read func(*store.Store) error) error {
 	m.files.RLock()
 	defer m.files.RUnlock()
-	s, err := store.Open(noNotes{vfs.OS}, m.Data)
+	s, err := store.Open(readOnly{vfs.OS}, m.Data)
 	if err != nil {
 		return err
 	}
@@ -123,19 +114,62 @@ func (m *machine) searchStore(since time.Duration, replaceable bool) error {
 // recoverStore does what docs/runbook.md asks after an origin's disk trouble: it runs verify, and waits until `images --check` passes.
 // Then it looks at what the origin holds.
 func (m *machine) recoverStore() error {
-	f := m.farm
 	if !m.isOrigin() {
 		return nil
 	}
-	err := errors.Join(m.end(rig.Group.Kill, false), m.change(func(m *machine) error {
-		f.command(check.Command{Verb: "verify"}, nil, f.toOrigins("--origins", "--store", m.Data)...)
-		return nil
-	}), m.start(check.Life{}))
-	return errors.Join(err, m.inspect(rig.Group.Stop))
+	return errors.Join(m.end(rig.Group.Kill, false), m.verify(m.farm.rig.Origins), m.start(check.Life{}), m.inspect(rig.Group.Stop))
+}
+
+// verify repairs a stopped origin's store from some origins. It records the images that then still lack pieces which the other
+// origin has had all along.
+func (m *machine) verify(from rig.Group) error {
+	f := m.farm
+	return m.others(f.origins)[0].readStore(func(other *store.Store) error {
+		lackedBefore, repair := other.Snapshot(), check.Repair{Span: check.Span{Start: f.now()}}
+		wasOnOffer := func(ref piece.Ref) bool { return !lackedBefore([]piece.Ref{ref})[0] && other.Has(ref.Name) }
+		err := m.change(func(m *machine) error {
+			f.command(check.Command{Verb: "verify"}, nil, "--store", m.Data, "--origins", from.Addrs(), "--key", f.rig.Key)
+			return nil
+		})
+		repair.End = f.now()
+		defer f.locked(func() { f.record.Repairs = append(f.record.Repairs, repair) })
+		return errors.Join(err, m.readStore(func(own *store.Store) error {
+			images, _ := own.Images() // verify itself fails if these or the catalogue cannot be read
+			for _, image := range slices.Concat(images, m.loggedImages()) {
+				if lacking, err := own.Damaged(context.Background(), image); err != nil || slices.ContainsFunc(lacking, wasOnOffer) {
+					repair.Neglected = append(repair.Neglected, image.Name)
+				}
+			}
+			return nil
+		}))
+	})
+}
+
+// loggedImages lists the images that an origin's saved catalogue names. Its store may have no record of them yet.
+func (m *machine) loggedImages() []store.Record {
+	named, _, _ := beside.Folder{FS: readOnly{vfs.OS}, Dir: m.Data}.Check(nil) // a damaged catalogue names none
+	return named
 }
 
 // inspect looks at what an origin holds as soon as `images --check` lets the operator go on.
 func (m *machine) inspect(stop func(rig.Group) error) error {
 	began := m.farm.now()
 	return errors.Join(m.farm.awaitReplaceable(), m.end(stop, false), m.searchStore(began, true), m.start(check.Life{}))
+}
+
+// The rig must be able to replay the journal of an origin that starts on a store in which a search has found damage.
+func TestASearchOfADamagedStoreKeepsItsJournalSound(t *testing.T) {
+	skipInSoak(t)
+	t.Parallel()
+	s := newSetup(t)
+	s.hosts = 1
+	f := newFarm(t, s)
+	f.release(0)
+	m, rot := f.origins[0], (&interval{farm: f, next: f.newImage(1)}).rotReusedPiece
+	forgetReceipts := func(m *machine) error { return os.RemoveAll(m.Data + "/checked") }
+	must.Pass(t, m.end(rig.Group.Stop, false), m.change(rot), m.change(forgetReceipts), m.searchStore(f.now(), false))
+	if whole := f.record.Stores[0].Whole; len(whole) > 0 {
+		t.Fatalf("the search found no damage in %v", whole)
+	}
+	must.Pass(t, m.start(check.Life{}), m.end(rig.Group.Kill, true))
 }

@@ -44,15 +44,17 @@ func (c *checker) availability() {
 	}
 }
 
-// lacksOnlyEarlyUploads reports whether a verify failed only for names that an early publish had yet to finish.
-// No origin need have all of their pieces, and then verify must say so.
+// lacksOnlyEarlyUploads reports whether a verify failed only for pieces that an early publish had yet to bring to the other origin.
+// It must say so then, but it must still repair all that it can of the same image.
 func (c *checker) lacksOnlyEarlyUploads(verify Command) bool {
 	complaints := strings.Split(verify.Error, "cannot repair ")[1:]
 	for _, complaint := range complaints {
-		text, _, _ := strings.Cut(complaint, ":")
+		text, reason, _ := strings.Cut(complaint, ": ")
 		n := c.byName[text]
 		began := func(cmd Command) bool { return cmd.Early && cmd.Name == text && cmd.Start < verify.End }
-		if n == nil || min(n.confirmed, n.tagged) < verify.Start || !slices.ContainsFunc(c.Commands, began) {
+		unfinished := n != nil && min(n.confirmed, n.tagged) >= verify.Start && slices.ContainsFunc(c.Commands, began)
+		thorough := func(r Repair) bool { return r.overlaps(verify.Span) && !slices.Contains(r.Neglected, text) }
+		if !unfinished || !strings.HasPrefix(reason, unsupplied) || !slices.ContainsFunc(c.Repairs, thorough) {
 			return false
 		}
 	}

@@ -194,10 +194,14 @@ func TestRules(t *testing.T) {
 			{Verb: "publish", Name: "z", Content: "z"}, {Verb: "gc", KeepLast: 1, Exit: -1, Unknown: true, Signalled: true}, published, next, attach(1, "")}}},
 		{"an image lost from a store", KeptImages, Record{Commands: []Command{published}, Stores: []Store{{Span: at(5, 6)}}}},
 		{"a verify that fails", KeptImages, after(removed, Command{Verb: "verify", Exit: 75})},
-		{"a verify during an early upload", "", after(cutOff(true), cannotRepair("b"))},
-		{"a verify during another upload", KeptImages, after(cutOff(false), cannotRepair("b"))},
-		{"a verify that also lacks a safe image", KeptImages, after(cutOff(true), cannotRepair("b", "a"))},
-		{"a verify after an early upload", KeptImages, after(Command{Verb: "publish", Name: "b", Content: "b", Digest: "b", Early: true, Span: at(5, 6)}, cannotRepair("b"))},
+		{"a verify during an early upload", "", repaired(after(cutOff(true), cannotRepair(unsupplied, "b")))},
+		{"one that left out pieces on offer", KeptImages, repaired(after(cutOff(true), cannotRepair(unsupplied, "b")), "b")},
+		{"one whose work nobody looked at", KeptImages, after(cutOff(true), cannotRepair(unsupplied, "b"))},
+		{"one that failed for another reason", KeptImages, repaired(after(cutOff(true), cannotRepair("permission denied", "b")))},
+		{"a verify during another upload", KeptImages, repaired(after(cutOff(false), cannotRepair(unsupplied, "b")))},
+		{"a verify that also lacks a safe image", KeptImages, repaired(after(cutOff(true), cannotRepair(unsupplied, "b", "a")))},
+		{"a verify after an early upload", KeptImages,
+			repaired(after(Command{Verb: "publish", Name: "b", Content: "b", Digest: "b", Early: true, Span: at(5, 6)}, cannotRepair(unsupplied, "b")))},
 		{"a live image freed", KeptImages, after(frees)},
 		{"data freed under a VM", KeptImages, lodged(after(removed, frees), 7)},
 		{"data freed after its VM", "", lodged(after(removed, frees), 4)},
@@ -245,10 +249,15 @@ func cutOff(early bool) Command {
 	return Command{Verb: "publish", Name: "b", Content: "b", Early: early, Signalled: true, Unknown: true, Exit: -1, Span: at(5, 6)}
 }
 
-func cannotRepair(names ...string) Command {
+func repaired(r Record, neglected ...string) Record {
+	r.Repairs = []Repair{{at(7, 8), neglected}}
+	return r
+}
+
+func cannotRepair(reason string, names ...string) Command {
 	verify := Command{Verb: "verify", Exit: 75, Span: at(7, 8)}
 	for _, name := range names {
-		verify.Error += "cannot repair " + name + ": no origin supplied the missing pieces\n"
+		verify.Error += "cannot repair " + name + ": " + reason + "\n"
 	}
 	return verify
 }

@@ -51,6 +51,7 @@ const (
 	tagged     = "move or delete the tag first"
 	overtaken  = "has been removed before it was safe"
 	damaged    = "swarmboot verify"
+	unsupplied = "no origin supplied the missing pieces"
 )
 
 func (c Command) String() string {

@@ -26,6 +26,7 @@ type Record struct {
 	Lives          []*Life
 	Commands       []Command
 	Stores         []Store
+	Repairs        []Repair
 	Usage          map[string][]Usage // of machines that never restarted, at even intervals
 	Rested         map[string]int64   // the memory, once the load had ended, of those that kept compiling plans for a huge image
 	RestedFiles    map[string]int     // all the descriptors, once the load had ended, of those whose Usage leaves out open packs
@@ -136,6 +137,12 @@ type Store struct {
 	// Replaceable means that `images --check` had just passed. Only then is Spared filled in.
 	Replaceable bool
 	Spared      []string // the removed images with every piece sound
+}
+
+// Repair is what a verify, which ran within its span, left undone.
+type Repair struct {
+	Span
+	Neglected []string // the images that still lacked a piece which the other origin had both before and after
 }
 
 // Usage is one sample of a process.
