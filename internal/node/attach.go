@@ -47,7 +47,7 @@ func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, erro
 				return nodeapi.Disk{}, retry.Later(fmt.Errorf("waiting for the last requests to the disk of VM %s: %w", a.VM, err))
 			}
 		}
-		host := life.Host{Draining: n.drain.on.Load(), TTL: n.config.TTL, Mounting: n.vmFiles.Mounting(n.path("vms"))}
+		host := life.Host{Draining: n.drain.on.Load(), TTL: n.config.TTL, Mounting: n.dir.Files.Mounting(n.path("vms"))}
 		step, err := host.Attach(n.facts(v), unlike, a, caller)
 		if err != nil {
 			return nodeapi.Disk{}, err
@@ -175,7 +175,7 @@ func (n *Node) createFolder(record records.VM) error {
 	if err := n.folders.Create(record); err != nil {
 		return err
 	}
-	if err := clients.Prepare(n.vmFiles, n.folders.Clients(record.Name)); err != nil {
+	if err := clients.Prepare(n.dir.Files, n.folders.Clients(record.Name)); err != nil {
 		return errors.Join(err, n.folders.Remove(record.Name))
 	}
 	return nil

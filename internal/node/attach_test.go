@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/node/datadir"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/test/must"
@@ -90,7 +91,7 @@ func TestBadAttachesLeaveNothingBehind(t *testing.T) {
 			t.Errorf("%v is not worth retrying", err)
 		}
 	}
-	for folder, want := range map[string]int{"vms": 2, socketFolder: 2} { // vms also has its mark
+	for folder, want := range map[string]int{"vms": 2, datadir.SocketFolder: 2} { // vms also has its mark
 		if entries := h.node.entries(folder); len(entries) != want {
 			t.Errorf("%s holds %v", folder, entries)
 		}

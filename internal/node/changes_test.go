@@ -19,6 +19,7 @@ import (
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/node/commit"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/node/tasks"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/test/must"
 )
@@ -169,19 +170,22 @@ func TestRivalCommitsDoNotHoldUpTheOneThatHasTheDisk(t *testing.T) {
 
 func TestCommandsForOneVMTakeTurnsInTheirOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n := &Node{ctx: t.Context(), busy: map[string][]chan struct{}{}}
+		n := &Node{tasks: tasks.NewGroup(), busy: map[string][]chan struct{}{}}
 		var order []int
+		var commands sync.WaitGroup
 		for i := range 6 {
 			ctx, cancel := context.WithTimeout(t.Context(), map[bool]time.Duration{true: time.Second, false: time.Hour}[i == 2])
 			defer cancel()
-			go withVM(ctx, n, "vm", func(context.Context, *vm) (int, error) { //nolint:errcheck // the order shows it
-				order = append(order, i)
-				time.Sleep(time.Minute)
-				return 0, nil
+			commands.Go(func() {
+				_, _ = withVM(ctx, n, "vm", func(context.Context, *vm) (int, error) { // the order shows any error
+					order = append(order, i)
+					time.Sleep(time.Minute)
+					return 0, nil
+				})
 			})
 			synctest.Wait()
 		}
-		n.tasks.Wait()
+		commands.Wait()
 		if !slices.Equal(order, []int{0, 1, 3, 4, 5}) || len(n.busy) > 0 {
 			t.Errorf("they ran as %v, and left %v", order, n.busy)
 		}

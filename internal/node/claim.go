@@ -7,27 +7,7 @@ import (
 
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
-	"swarmboot/internal/platform/retry"
 )
-
-var errStopping = retry.Later(nodeapi.NodeDown.Errorf("the node is stopping"))
-
-// begin counts a task that Close must wait for. Its context also ends when the node stops.
-func (n *Node) begin(ctx context.Context) (_ context.Context, end func(), _ error) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.ctx.Err() != nil {
-		return nil, nil, errStopping
-	}
-	n.tasks.Add(1)
-	ctx, cancel := context.WithCancelCause(ctx)
-	unlink := context.AfterFunc(n.ctx, func() { cancel(errStopping) })
-	return ctx, func() {
-		unlink()
-		cancel(nil)
-		n.tasks.Done()
-	}, nil
-}
 
 // withVM runs change alone among the commands for one VM, in the order of their coming; those for other VMs run beside it.
 // current is nil if there is no such VM. If it has a job, that was alive a moment ago, and if it is refused, it has just been tried again.
@@ -35,7 +15,7 @@ func withVM[T any](ctx context.Context, n *Node, name string, change func(ctx co
 	if err := records.CheckName(name); err != nil {
 		return none, nodeapi.BadRequest.Errorf("%w", err)
 	}
-	ctx, end, err := n.begin(ctx)
+	ctx, end, err := n.tasks.Begin(ctx)
 	if err != nil {
 		return none, err
 	}

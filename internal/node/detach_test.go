@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/node/datadir"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/test/must"
 )
@@ -30,7 +31,7 @@ func TestDetachSparesAConnectedDiskAndCanBeRepeated(t *testing.T) {
 	if client.ReadAt(make([]byte, 1), 0) == nil {
 		t.Error("the client still reads")
 	}
-	for folder, want := range map[string]int{"vms": 1, socketFolder: 0} { // vms has its mark
+	for folder, want := range map[string]int{"vms": 1, datadir.SocketFolder: 0} { // vms has its mark
 		if entries := h.node.entries(folder); len(entries) != want {
 			t.Errorf("%s holds %v", folder, entries)
 		}

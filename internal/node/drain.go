@@ -81,7 +81,7 @@ func (n *Node) Drain(ctx context.Context, d nodeapi.Drain) (out nodeapi.Drained,
 	if d.Undo && d.Leave || d.Look && (d.Undo || d.Leave) {
 		return out, nodeapi.BadRequest.Errorf("give at most one of undo, leave and look")
 	}
-	ctx, end, err := n.begin(ctx)
+	ctx, end, err := n.tasks.Begin(ctx)
 	if err != nil {
 		return out, err
 	}
@@ -217,7 +217,7 @@ func (n *Node) saveDrain() {
 
 // writeDrain needs n.drain.writing.
 func (n *Node) writeDrain(on bool) error {
-	return n.reserve.Do(func() error { return records.SetDrained(n.vmFiles, n.path(), on) })
+	return n.dir.Reserve.Do(func() error { return records.SetDrained(n.dir.Files, n.path(), on) })
 }
 
 // guests names the VMs whose disks are not kept. One whose record cannot be read counts only while a process may be waiting for it.

@@ -64,8 +64,8 @@ func (v *vm) expired() bool {
 func (n *Node) sweep() {
 	var underWay sync.Map // by VM and tenancy
 	for running := true; running; running = retry.Sleep(n.ctx, sweepEvery) {
-		n.reserve.Refill()
-		n.vmReserve.Refill()
+		n.dir.Reserve.Refill()
+		n.dir.VMReserve.Refill()
 		n.saveDrain()
 		_ = n.seal.Follow(n.owesMarker) // the start logged why it cannot be made
 		for _, v := range n.allVMs() {

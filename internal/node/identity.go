@@ -32,7 +32,7 @@ func (n *Node) openLedger() *catalog.Ledger {
 		first.Formerly = n.self.Addr
 	}
 	return catalog.OpenLedger(catalog.LedgerConfig{
-		FS: n.vmFiles, Path: n.path("host.json"), MarkPath: n.path("vms", ".mark"), Place: n.place(), Addr: n.self.Addr, Machine: n.machine(),
+		FS: n.dir.Files, Path: n.path("host.json"), MarkPath: n.path("vms", ".mark"), Place: n.place(), Addr: n.self.Addr, Machine: n.machine(),
 		VMs: n.digests, Drained: func() bool { return n.drain.on.Load() && n.drainState(n.guests()) == grid.Drained },
 		Ephemeral: n.config.Ephemeral, First: first, Log: n.log,
 	})

@@ -68,7 +68,7 @@ func (n *Node) beginRun(last lastRun) {
 		run := records.Run{Boot: process.Boot(), Seal: rand.Text()}
 		_ = n.seal.Break() // no record will name it
 		n.seal = n.sealOf(run)
-		unsealed = n.reserve.Do(func() error { return records.SetRun(vfs.OS, n.path(), run) })
+		unsealed = n.dir.Reserve.Do(func() error { return records.SetRun(vfs.OS, n.path(), run) })
 		if unsealed != nil {
 			n.seal, n.staleEvidence = &clients.Seal{}, records.DropRun(vfs.OS, n.path())
 		}
@@ -77,7 +77,7 @@ func (n *Node) beginRun(last lastRun) {
 		n.log.Warn("if the node is killed, a plain detach will spare its disks, since it cannot leave its next run a sign", "err", err)
 	}
 	if last.stopped {
-		err := n.reserve.Do(func() error { return vfs.OS.Remove(n.path(stoppedFile)) })
+		err := n.dir.Reserve.Do(func() error { return vfs.OS.Remove(n.path(stoppedFile)) })
 		n.staleEvidence = errors.Join(n.staleEvidence, err, vfs.OS.SyncDir(n.path()))
 	}
 }

@@ -24,7 +24,7 @@ func (n *Node) divideMemory() cache.Config {
 	goruntime.FollowCollections(n.ctx, n.decoded.HeedLimit) // each may raise what the heap can reach
 	n.tasks.Go(func() { n.memory.Run(n.ctx, n.decoded) })
 	return cache.Config{
-		FS: vfs.OS, Dir: n.path("cache"), Limit: n.config.CacheLimit, Precedence: &n.precedence, Log: n.log,
+		FS: vfs.OS, Dir: n.path("cache"), Limit: n.config.CacheLimit, Precedence: &n.dir.Precedence, Log: n.log,
 		MaxPieces: int(budget.Index() / cache.PieceCost), Buffer: budget.Buffer(), Slabs: &n.memory.Slabs,
 		InMemory: n.decoded.Keeps, Linger: func() int64 { return n.memory.Unwritten(n.decoded) },
 	}

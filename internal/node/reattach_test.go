@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/node/datadir"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/test/must"
@@ -65,7 +66,7 @@ func TestAFailedFreshAttachLeavesTheOldDisk(t *testing.T) {
 		wantError(t, err, words)
 	}
 	f.expect(disk, want)
-	if sockets := must.Get(os.ReadDir(h.node.path(socketFolder))); len(sockets) != 2 { // one for each front end
+	if sockets := must.Get(os.ReadDir(h.node.path(datadir.SocketFolder))); len(sockets) != 2 { // one for each front end
 		t.Errorf("the sockets are %v", sockets)
 	}
 }
@@ -124,7 +125,7 @@ func TestTheLastSectorOfAnOddImageIsWhole(t *testing.T) {
 func TestASocketsOwnerCanPassThroughTheNodesFolders(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost()
-	must.Do(errors.Join(os.Chmod(h.Data, 0o750), os.Chmod(h.node.path(socketFolder), 0o710)))
+	must.Do(errors.Join(os.Chmod(h.Data, 0o750), os.Chmod(h.node.path(datadir.SocketFolder), 0o710)))
 	disk := must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", Owner: &nodeapi.Owner{UID: os.Getuid(), GID: -1}}))
 	for folder, want := range map[string]os.FileMode{h.Data: 0o751, filepath.Dir(disk.Socket): 0o711, h.node.path("vms"): 0o700} {
 		if mode := must.Get(os.Stat(folder)).Mode().Perm(); mode != want {

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 
+	"swarmboot/internal/node/datadir"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs"
@@ -14,7 +15,7 @@ import (
 // serveControl takes commands, and does those that time and the end of a job imply.
 func (n *Node) serveControl(last lastRun) error {
 	n.openPassed()
-	listener, err := listenRenewably(nodeapi.Socket(n.config.Data), n.listenForCommands)
+	listener, err := datadir.ListenRenewably(nodeapi.Socket(n.config.Data), n.listenForCommands)
 	if vfs.NoRoom(err) { // the guests whose sockets systemd has kept need none
 		n.log.Error("no command can reach the node until its disk has room", "err", err)
 	} else if err != nil {
@@ -23,7 +24,7 @@ func (n *Node) serveControl(last lastRun) error {
 	n.beginRun(last)
 	n.tasks.Go(func() {
 		for retry.Sleep(n.ctx, sweepEvery) {
-			_ = listener.renew() // it is tried again
+			_ = listener.Renew() // it is tried again
 		}
 	})
 	server, done := nodeapi.NewServer(n.api(), n.log), make(chan struct{})
@@ -46,11 +47,11 @@ func (n *Node) serveControl(last lastRun) error {
 // listenForCommands gives the socket its name last, since a caller who found it before its group was let in would give up.
 func (n *Node) listenForCommands() (net.Listener, error) {
 	staging := n.path("control.new")
-	listener, err := n.listenFor(staging, n.config.Controllers)
+	listener, err := n.dir.Listen(staging, n.config.Controllers)
 	if err != nil {
 		return nil, err
 	}
-	if err := n.reserve.Do(func() error { return os.Rename(staging, nodeapi.Socket(n.config.Data)) }); err != nil {
+	if err := n.dir.Reserve.Do(func() error { return os.Rename(staging, nodeapi.Socket(n.config.Data)) }); err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
 	return listener, nil

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/node/datadir"
 	"swarmboot/internal/node/memory"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
@@ -221,7 +222,7 @@ func TestAHostWhoseVMsFolderIsImmutableSendsJobsAway(t *testing.T) {
 }
 
 func TestAHostWhoseSocketFolderIsImmutableSendsJobsAway(t *testing.T) {
-	sendsJobsAwayIfImmutable(t, socketFolder)
+	sendsJobsAwayIfImmutable(t, datadir.SocketFolder)
 }
 
 func sendsJobsAwayIfImmutable(t *testing.T, name string) {

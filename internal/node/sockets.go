@@ -6,17 +6,14 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"os"
 	"slices"
 
 	"swarmboot/internal/disk/device"
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/disk/vhostuser"
-	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/node/datadir"
 	"swarmboot/internal/node/records"
 )
-
-const socketFolder = "nbd"
 
 // socket is a disk's path for NBD, which no other disk ever has: a QEMU that outlived its disk keeps reconnecting, and
 // would write to whatever it found. A kept disk has another, since QEMU spins on a disk that has become read-only.
@@ -37,17 +34,17 @@ func (n *Node) socketPath(record records.VM, slot int, suffix, keptSuffix string
 	if slot > 0 {
 		suffix = fmt.Sprintf("%.3s%02d", suffix, slot)
 	}
-	return n.path(socketFolder, record.Socket+suffix)
+	return n.path(datadir.SocketFolder, record.Socket+suffix)
 }
 
 // sockets are a VM's listeners: for each slot that of NBD, and then that of vhost-user. A refused VM has none.
-type sockets []*renewableListener
+type sockets []*datadir.Listener
 
 func (n *Node) listen(record records.VM) (s sockets, err error) {
-	open := func(path string) (*renewableListener, error) {
-		return listenRenewably(path, func() (net.Listener, error) {
+	open := func(path string) (*datadir.Listener, error) {
+		return datadir.ListenRenewably(path, func() (net.Listener, error) {
 			return n.config.Sockets.Listen(path, func() (net.Listener, error) {
-				return n.listenFor(path, cmp.Or(record.Owner, n.config.Controllers))
+				return n.dir.Listen(path, cmp.Or(record.Owner, n.config.Controllers))
 			})
 		})
 	}
@@ -64,32 +61,13 @@ func (n *Node) listen(record records.VM) (s sockets, err error) {
 	return s, nil
 }
 
-// listenFor opens a socket in the data folder. The owner is nil for the node's user.
-func (n *Node) listenFor(path string, owner *nodeapi.Owner) (listener net.Listener, err error) {
-	if err := os.Mkdir(n.path(socketFolder), 0o711); err != nil && !errors.Is(err, os.ErrExist) { // a cleaner may take it with the sockets
-		return nil, err
-	}
-	if owner != nil {
-		if err := letThrough(n.path(), n.path(socketFolder)); err != nil {
-			return nil, err
-		}
-	}
-	err = n.reserve.Do(func() error {
-		return n.precedence.Do(func() (err error) {
-			listener, err = nodeapi.Listen(path, owner)
-			return err
-		})
-	})
-	return listener, err
-}
-
 // lost reports whether someone has deleted a socket's file.
-func (s sockets) lost() bool { return slices.ContainsFunc(s, (*renewableListener).lost) }
+func (s sockets) lost() bool { return slices.ContainsFunc(s, (*datadir.Listener).Lost) }
 
 // renew listens again where a socket is lost.
 func (s sockets) renew() (err error) {
 	for _, listener := range s {
-		err = errors.Join(err, listener.renew())
+		err = errors.Join(err, listener.Renew())
 	}
 	return err
 }
@@ -97,7 +75,7 @@ func (s sockets) renew() (err error) {
 // leaveFiles keeps the sockets' inodes for the next run, since another program may take any that is free meanwhile.
 func (s sockets) leaveFiles() {
 	for _, listener := range s {
-		listener.leaveFile()
+		listener.LeaveFile()
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"swarmboot/internal/node/datadir"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/prefetch"
 	"swarmboot/internal/platform/keys"
@@ -42,7 +43,7 @@ func StartStandalone(folder string, role keys.Role, config Config) (*Standalone,
 		return nil, err
 	}
 	config.standalone, config.Files = role, vfs.WithoutSyncs(vfs.OS)
-	err = cmp.Or(os.MkdirAll(filepath.Join(config.Data, socketFolder), 0o711), os.Symlink(pieces, filepath.Join(config.Data, "cache")))
+	err = cmp.Or(os.MkdirAll(filepath.Join(config.Data, datadir.SocketFolder), 0o711), os.Symlink(pieces, filepath.Join(config.Data, "cache")))
 	if err == nil {
 		s.Node, err = Start(config)
 	}

@@ -77,7 +77,7 @@ func (n *Node) take(v *vm, step life.Step) (*vm, error) {
 	case life.Change:
 		record := v.recordAfter(step)
 		if v.record.Unsynced() && !record.Unsynced() { // before the record says that it can be trusted
-			if err := n.vmReserve.Do(v.disk.MakeDurable); err != nil {
+			if err := n.dir.VMReserve.Do(v.disk.MakeDurable); err != nil {
 				return v, fmt.Errorf("syncing the disk of VM %s: %w", record.Name, err)
 			}
 		}
@@ -106,7 +106,7 @@ func (v *vm) recordAfter(step life.Step) records.VM {
 }
 
 func (n *Node) save(record records.VM) error {
-	if err := n.vmReserve.Do(func() error { return n.folders.Update(record) }); err != nil {
+	if err := n.dir.VMReserve.Do(func() error { return n.folders.Update(record) }); err != nil {
 		return retry.Later(fmt.Errorf("saving the record of VM %s: %w", record.Name, err))
 	}
 	return nil
@@ -152,7 +152,7 @@ func (n *Node) withdraw(v *vm) error {
 func (n *Node) discard(v *vm) error {
 	name := v.record.Name
 	_ = n.withdraw(v) // a failed flush loses only what is about to be deleted
-	if err := n.vmReserve.Do(func() error { return n.folders.Remove(name) }); err != nil {
+	if err := n.dir.VMReserve.Do(func() error { return n.folders.Remove(name) }); err != nil {
 		left := n.refuse(v.record, err)
 		left.unread = v.unread
 		n.setVM(name, left)

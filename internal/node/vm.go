@@ -12,9 +12,12 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"swarmboot/internal/disk/device"
 	"swarmboot/internal/disk/overlay"
 	"swarmboot/internal/node/clients"
+	"swarmboot/internal/node/datadir"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/node/slots"
@@ -44,7 +47,7 @@ type vm struct {
 
 // findVMs reads the VMs' records and opens their sockets.
 func (n *Node) findVMs(past clients.Past) error {
-	folders, names, err := records.OpenVMs(n.vmFiles, n.path("vms"))
+	folders, names, err := records.OpenVMs(n.dir.Files, n.path("vms"))
 	if err != nil {
 		return err
 	}
@@ -64,9 +67,9 @@ func (n *Node) findVMs(past clients.Past) error {
 	}
 	n.countVMs()
 	n.config.Sockets.DropUnclaimed()
-	sockets, _ := os.ReadDir(n.path(socketFolder)) // a leftover does no harm
+	sockets, _ := os.ReadDir(n.path(datadir.SocketFolder)) // a leftover does no harm
 	for _, socket := range sockets {
-		if path := n.path(socketFolder, socket.Name()); socket.Type() == os.ModeSocket && !live[path] {
+		if path := n.path(datadir.SocketFolder, socket.Name()); socket.Type() == os.ModeSocket && !live[path] {
 			_ = os.Remove(path)
 		}
 	}
@@ -86,8 +89,8 @@ func (n *Node) load(name string) *vm {
 
 // open is load for a record that has been read.
 func (n *Node) open(record records.VM) *vm {
-	if record.Lost(process.Boot(), n.vmFiles.Mounting(n.path("vms"))) {
-		if n.vmFiles.HidesMounting(n.path("vms")) && record.Job.Process.Boot == process.Boot() {
+	if record.Lost(process.Boot(), n.dir.Files.Mounting(n.path("vms"))) {
+		if n.dir.Files.HidesMounting(n.path("vms")) && record.Job.Process.Boot == process.Boot() {
 			return n.refuse(record, vfs.ErrMountingHidden)
 		}
 		return n.refuse(record, errors.New("it was never synced, since it was to end with its job, and since then the host has restarted or its file system was mounted anew"))
@@ -99,10 +102,10 @@ func (n *Node) open(record records.VM) *vm {
 	return n.unserved(record, listeners)
 }
 
-func (n *Node) guestFiles() vfs.FS { return n.vmReserve.ForGuests(n.vmFiles) }
+func (n *Node) guestFiles() vfs.FS { return n.dir.VMReserve.ForGuests(n.dir.Files) }
 
 func (n *Node) unserved(record records.VM, listeners sockets) *vm {
-	files := vfs.Retrying(n.guestFiles(), n.vmReserve.DoForGuest)
+	files := vfs.Retrying(n.guestFiles(), n.dir.VMReserve.DoForGuest)
 	if record.Unsynced() {
 		files = vfs.WithoutSyncs(files)
 	}
@@ -173,7 +176,7 @@ func (n *Node) serve(v *vm, b *boot) (*vm, error) {
 	record, base := v.record, b.images()
 	disk, err := overlay.Open(n.guestFiles(), n.folders.Overlay(record.Name), base, overlay.Options{
 		Size: max(record.Size, base.Size()), Limit: record.OverlayLimit, Unsynced: record.Unsynced(), InUse: len(v.clients.List()) > 0 || v.clients.MayHaveUnseenWriter(),
-		Budget: n.overlays, Room: n.guestRoom, Reserve: n.vmReserve.DoForGuest, Log: n.log.With("vm", record.Name),
+		Budget: n.overlays, Room: n.dir.GuestRoom, Reserve: n.dir.VMReserve.DoForGuest, Log: n.log.With("vm", record.Name),
 	})
 	if err != nil {
 		v.sockets.Close()
@@ -260,4 +263,11 @@ func (n *Node) closeVMs() error {
 	}
 	all.Wait()
 	return errors.Join(errs...)
+}
+
+// newOverlayBudget gives the overlays that much memory, and a quarter of the process's descriptors.
+func newOverlayBudget(memory int64) (*overlay.Budget, error) {
+	var files unix.Rlimit
+	err := unix.Getrlimit(unix.RLIMIT_NOFILE, &files)
+	return overlay.NewBudget(memory, int64(files.Cur/4)), err
 }

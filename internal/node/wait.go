@@ -35,7 +35,7 @@ func (n *Node) awaitImages(ctx context.Context, wanted []wantedDisk, a nodeapi.A
 	if a.Wait() == 0 || records.CheckName(a.VM) != nil || a.Resume && n.vmNamed(a.VM) != nil {
 		return false, nil
 	}
-	ctx, end, err := n.begin(ctx)
+	ctx, end, err := n.tasks.Begin(ctx)
 	if err != nil {
 		return false, err
 	}

@@ -46,7 +46,7 @@ func (n *Node) Warm(ctx context.Context, w nodeapi.Warm) (out nodeapi.Warmed, er
 	if err != nil {
 		return out, err
 	}
-	ctx, end, err := n.begin(ctx)
+	ctx, end, err := n.tasks.Begin(ctx)
 	if err != nil {
 		return out, err
 	}
@@ -141,7 +141,7 @@ func (w *warmer) start(ref catalog.Ref, pace pace, asked bool) error {
 	if len(w.running) >= maxWarming {
 		return retry.Later(errors.New("too many images are being warmed"))
 	}
-	ctx, end, err := w.node.begin(context.Background())
+	ctx, end, err := w.node.tasks.Begin(context.Background())
 	if err != nil {
 		return err
 	}

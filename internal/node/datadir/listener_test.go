@@ -1,4 +1,4 @@
-package node
+package datadir
 
 import (
 	"errors"
@@ -25,7 +25,7 @@ func (l *failingListener) Accept() (net.Conn, error) {
 
 func TestAListenerOutlastsAMomentWithoutMemory(t *testing.T) {
 	failing := &failingListener{errs: []error{syscall.ENOMEM, syscall.ENOBUFS, io.EOF}}
-	l := must.Get(listenRenewably("", func() (net.Listener, error) { return failing, nil }))
+	l := must.Get(ListenRenewably("", func() (net.Listener, error) { return failing, nil }))
 	if _, err := l.Accept(); !errors.Is(err, io.EOF) {
 		t.Errorf("its server got %v", err)
 	}
