@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"swarmboot/internal/disk/device"
+	"swarmboot/internal/node/boot"
 	"swarmboot/internal/node/clients"
 	"swarmboot/internal/node/life"
 	"swarmboot/internal/node/memory"
@@ -89,7 +90,7 @@ func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, erro
 			return nodeapi.Disk{}, err
 		}
 		if a.Resume && len(v.clients.List()) == 0 {
-			v.boot.reads.forgetTrouble()
+			v.boot.Meter.ForgetTrouble()
 		}
 		disk := n.describe(v)
 		disk.Unsure = unsure[0]
@@ -153,18 +154,18 @@ func (n *Node) create(ctx context.Context, wanted []wantedDisk, a nodeapi.Attach
 			return nil, err
 		}
 	}
-	record.Renewed = time.Now()              // the origins may have taken long
-	b := n.newBoot(record, images, justMade) // prefetch runs while the disk syncs
+	record.Renewed = time.Now()                                         // the origins may have taken long
+	b := n.boots.Start(n.ctx, n.folders, record, images, boot.JustMade) // prefetch runs while the disk syncs
 	if err := n.createFolder(record); err != nil {
 		listeners.Close()
-		b.close()
+		b.Close()
 		return nil, retry.Later(fmt.Errorf("making the disk of VM %s: %w", a.VM, err))
 	}
 	v, err := n.serve(n.unserved(record, listeners), b)
 	if err != nil {
 		return nil, errors.Join(err, n.folders.Remove(a.VM))
 	}
-	b.noteReady()
+	b.NoteReady()
 	n.setVM(a.VM, v)
 	n.noteJob(record)
 	n.log.Info("attached", "vm", a.VM, "image", record.Image, "took", time.Since(record.Attached))

@@ -3,39 +3,16 @@ package node
 import (
 	"cmp"
 	"context"
-	"sync/atomic"
-	"time"
 
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/node/boot"
 	"swarmboot/internal/node/clients"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/slots"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/retry"
 )
-
-// commitTimeout is how long after its last read a commit that never ended still counts as the reader.
-const commitTimeout = 5 * time.Second
-
-// commitReads tells a commit's reads from a guest's. They are scattered, and neither read-ahead nor a profile should follow them.
-type commitReads struct{ until atomic.Pointer[time.Time] }
-
-func (c *commitReads) extend() { c.until.Store(new(time.Now().Add(commitTimeout))) }
-func (c *commitReads) end()    { c.until.Store(nil) }
-
-func (c *commitReads) reading() bool {
-	until := c.until.Load()
-	if until == nil {
-		return false
-	}
-	if time.Now().After(*until) {
-		c.until.CompareAndSwap(until, nil)
-		return false
-	}
-	c.extend()
-	return true
-}
 
 // Changes compares a disk with its image, in time that follows the guest's writes. Nobody may be able to write to it.
 func (n *Node) Changes(caller context.Context, c nodeapi.Compare) (nodeapi.Changes, error) {
@@ -54,9 +31,9 @@ func (n *Node) Changes(caller context.Context, c nodeapi.Compare) (nodeapi.Chang
 			return out, err
 		}
 		if c.Revision != "" {
-			v.boot.commit.end()
-			if damage := v.boot.reads.damage.Load(); damage != nil {
-				return out, nodeapi.Damaged.Errorf("the disk of VM %s cannot be read whole: %w", c.VM, *damage)
+			v.boot.Commit.End()
+			if damage := v.boot.Meter.Damage(); damage != nil {
+				return out, nodeapi.Damaged.Errorf("the disk of VM %s cannot be read whole: %w", c.VM, damage)
 			}
 			if c.Revision != v.disk.Revision() {
 				return out, errChangedMeanwhile(c.VM)
@@ -71,11 +48,11 @@ func (n *Node) Changes(caller context.Context, c nodeapi.Compare) (nodeapi.Chang
 					"make sure that its guest has ended, and run `detach --keep` first", c.VM))
 			}
 		}
-		v.boot.reads.damage.Store(nil) // the guest may have written over it since
+		v.boot.Meter.ForgetDamage() // the guest may have written over it since
 		v.clients.NoteUse()
 		_ = n.seal.Follow(n.owesMarker) // if that fails, the commit's connection is refused
 		disk := v.record.All()[slot]
-		found := comparison{ctx: caller, clients: v.clients, images: n.images, vm: c.VM, disk: slots.NewDisk(v.disk, slot, disk.Size), revision: v.disk.Revision(), reads: v.boot.commit}
+		found := comparison{ctx: caller, clients: v.clients, images: n.images, vm: c.VM, disk: slots.NewDisk(v.disk, slot, disk.Size), revision: v.disk.Revision(), reads: v.boot.Commit}
 		found.image.Digest, found.image.Size = disk.Digest, disk.ImageSize
 		found.blank = disk.Blank()
 		return nodeapi.Changes{Disk: n.describe(v), Revision: found.revision, Kept: found.kept, Data: found.data}, nil
@@ -91,13 +68,13 @@ func errChangedMeanwhile(vm string) error {
 // comparison finds a disk's changes at its reader's pace. So it holds no claim on the VM, and fails if the disk is written meanwhile.
 type comparison struct {
 	ctx          context.Context
-	images       *images
+	images       *boot.Images
 	image        originapi.Image
 	vm, revision string
 	disk         slots.Disk
 	blank        bool
 	clients      *clients.Set
-	reads        *commitReads
+	reads        *boot.CommitReads
 }
 
 func (c comparison) kept(visit func(index.Part) error) error {
@@ -105,9 +82,9 @@ func (c comparison) kept(visit func(index.Part) error) error {
 		return nil
 	}
 	defer c.clients.Visit()()
-	use := c.images.use(c.image, never)
-	defer use.release()
-	return retry.Later(use.index.Unchanged(c.ctx, func(r index.Range) (bool, error) {
+	use := c.images.Use(c.image, boot.Never)
+	defer use.Release()
+	return retry.Later(use.Index.Unchanged(c.ctx, func(r index.Range) (bool, error) {
 		if r.End()%piece.BlockSize != 0 && r.End() < c.disk.Size() {
 			return true, nil // only an image's last piece may end inside a block, and this disk is longer
 		}
@@ -117,7 +94,7 @@ func (c comparison) kept(visit func(index.Part) error) error {
 
 // data visits the blocks outside the kept parts that may not be zeros.
 func (c comparison) data(visit func(index.Range) error) error {
-	defer c.reads.extend()
+	defer c.reads.Extend()
 	defer c.clients.Visit()()
 	var at int64
 	if err := c.kept(func(part index.Part) error {

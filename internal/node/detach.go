@@ -27,7 +27,7 @@ func (n *Node) Detach(ctx context.Context, d nodeapi.Detach) (nodeapi.Detached, 
 			if err := n.awaitTurn(ctx, v, step); err != nil {
 				return out, err
 			}
-			handIn := v.boot.lastHandIn()
+			handIn := v.boot.LastHandIn()
 			out.Disk = new(n.describe(v))
 			v, err = n.take(v.endingAs(outcomeOf(d, out.Disk.Clients > 0)), step)
 			if err != nil {

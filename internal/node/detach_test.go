@@ -36,7 +36,7 @@ func TestDetachSparesAConnectedDiskAndCanBeRepeated(t *testing.T) {
 			t.Errorf("%s holds %v", folder, entries)
 		}
 	}
-	if images := h.node.images; len(images.indexes)+len(images.prefetchers) != 0 {
+	if !h.node.images.Unused() {
 		t.Error("the image is still in use")
 	}
 	f.expect(h.attach("vm", "rc"), f.image)

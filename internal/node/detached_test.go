@@ -76,7 +76,7 @@ func TestAnOriginThatReturnsLearnsWhenAGuestsWriteFailed(t *testing.T) {
 	h := f.newHost()
 	h.attach("vm", "rc")
 	f.stopOrigin()
-	_ = h.node.vmNamed("vm").boot.reads.write(func() error { return syscall.EIO })
+	_ = h.node.vmNamed("vm").boot.Meter.Write(func() error { return syscall.EIO })
 	time.Sleep(3 * time.Second)
 	f.startOrigin()
 	var why string

@@ -126,3 +126,10 @@ func (n *Node) followJob(v *vm) (*vm, error) {
 	// The old record leads to the same step after a restart, so no failure here may stand in the way of the disk's deletion.
 	return n.renewed(n.fallBack(v, v.recordAfter(step))), nil
 }
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}

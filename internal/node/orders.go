@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/node/boot"
 	"swarmboot/internal/node/prefetch"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/swarm/grid"
@@ -91,7 +92,7 @@ func (n *Node) carryOut(ctx context.Context, order originapi.WarmOrder, came tim
 	if n.drain.on.Load() {
 		return nil, errors.New(originapi.WarmDrained)
 	}
-	image, hot, err := n.warmer.persist(ctx, order.Image, eager)
+	image, hot, err := n.warmer.persist(ctx, order.Image, boot.Eager)
 	if err == nil {
 		n.placeAsTold(image, came)
 		err = n.placer.AwaitOrdered(ctx, releaseOf(image), came)

@@ -51,19 +51,6 @@ func (n *Node) latestPlan(ctx context.Context, r prefetch.Release) piece.Ref {
 	return image.Plan
 }
 
-// waitedFor is the swarm as a guest's disk sees it. Only reads that cannot be served at once call Get.
-type waitedFor struct {
-	pieces
-	calm *prefetch.Calm
-}
-
-func (s waitedFor) Get(ctx context.Context, ref piece.Ref, need piece.Need) ([]byte, error) {
-	start := time.Now()
-	stored, err := s.pieces.Get(ctx, ref, need)
-	s.calm.Waited(time.Since(start))
-	return stored, err
-}
-
 // followShare tells the placer this host's share. A drained host has none, since nobody asks it.
 func (n *Node) followShare() {
 	n.absentees.mu.Lock()

@@ -171,7 +171,7 @@ func TestAResumedDiskStartsWithoutTrouble(t *testing.T) {
 	h := f.newHost()
 	disk := must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", OverlayLimit: 1 << 20}))
 	for range 2 {
-		h.node.vmNamed("vm").boot.reads.add(0, time.Minute, syscall.EIO)
+		h.node.vmNamed("vm").boot.Meter.AddRead(0, time.Minute, syscall.EIO)
 		if f.write(disk, f.image, 0) == nil || len(h.status().VMs[0].Trouble) != 3 {
 			t.Fatalf("the trouble is %v", h.status().VMs[0].Trouble)
 		}

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"swarmboot/internal/node/boot"
 	"swarmboot/internal/node/datadir"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/prefetch"
@@ -118,7 +119,7 @@ func (n *Node) readDirectly() error {
 	n.onClose(cached.Close)
 	n.pieces, n.calm = cached, prefetch.NewCalm(func(sched.Yield, bool) {})
 	n.openResolver()
-	n.images = newImages(cached, cached, n.decoded, n.calm, nil, c.Memory, c.CacheLimit, n.log)
+	n.images = boot.NewImages(cached, cached, n.decoded, n.calm, nil, c.Memory, c.CacheLimit, n.log)
 	return nil
 }
 

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"os"
 	"slices"
@@ -23,7 +24,7 @@ func (n *Node) Status(ctx context.Context) (nodeapi.Status, error) {
 	status := nodeapi.Status{
 		Version: n.config.Version, Addr: n.self.Addr, Site: n.self.Site, Rack: n.self.Rack, Started: n.started, Drain: n.drainState(n.guests()),
 		FromPeers: stats.FromPeers, FromOrigins: stats.FromOrigins, FromOtherRacks: stats.FromOtherRacks, Sent: stats.Sent,
-		Links: stats.Links, Cache: stats.Cache, Decoded: n.decoded.Stats(), Warming: n.warmer.names(), Origins: n.origins.CheckedIn(), Reads: n.reads.load(),
+		Links: stats.Links, Cache: stats.Cache, Decoded: n.decoded.Stats(), Warming: n.warmer.names(), Origins: n.origins.CheckedIn(), Reads: n.reads.Reads(),
 		Placing: n.placer.Unfinished(), GuestBytes: n.dir.GuestBytes(), Mbit: n.gauge.Mbit(), Share: view.Part(view.Position()),
 		// JSON shows these as lists even when they are empty.
 		Suspects: append([]string{}, stats.Suspects...), Waiting: append([]sched.Wait{}, stats.Waiting...),
@@ -36,7 +37,7 @@ func (n *Node) Status(ctx context.Context) (nodeapi.Status, error) {
 	status.Key = n.config.Keys.Standing()
 	var diskProblem, err error
 	status.FreeBytes, diskProblem = n.dataDisk.State()
-	status.FailedWrites, status.Problems = n.reads.failedWrites.Load(), []string{}
+	status.FailedWrites, status.Problems = n.reads.FailedWrites(), []string{}
 	for _, problem := range []error{diskProblem, n.config.Keys.Problem()} {
 		if problem != nil {
 			status.Problems = append(status.Problems, problem.Error())
@@ -74,10 +75,10 @@ func (n *Node) report() originapi.Report {
 	report := originapi.Report{
 		Hostname: hostname, Key: n.config.Keys.Trust(), Drain: n.drainState(n.guests()), Mbit: n.gauge.Mbit(),
 		Started: n.started, FromPeers: stats.FromPeers, FromOrigins: stats.FromOrigins, Sent: stats.Sent,
-		Reads: n.reads.load(), Suspects: stats.Suspects, FailedWrites: n.reads.failedWrites.Load(), Pause: n.pauses.Last(),
+		Reads: n.reads.Reads(), Suspects: stats.Suspects, FailedWrites: n.reads.FailedWrites(), Pause: n.pauses.Last(),
 	}
 	report.KeyStanding, report.Revoked = n.config.Keys.Standing(), n.config.Keys.RevocationSum()
-	report.SlowRead, report.Failed = n.reads.lastSlow.load(), n.reads.lastFailed.load()
+	report.SlowRead, report.Failed = n.reads.Latest()
 	view := n.swarm.View()
 	free, diskProblem := n.dataDisk.State()
 	report.Version, report.Ephemeral, report.FreeBytes, report.Share = n.config.Version, n.config.Ephemeral > 0, free, view.Part(view.Position())
@@ -136,7 +137,7 @@ func (n *Node) describe(v *vm) nodeapi.Disk {
 	for _, d := range r.Disks {
 		disk.Disks = append(disk.Disks, nodeapi.NamedDisk{Name: d.Name, Image: d.Image, Tag: d.Tag, Unsure: d.Unsure, Digest: d.Digest, Size: d.Size})
 	}
-	disk.Trouble = n.trouble(v, disk.Activity)
+	disk.Trouble = v.trouble(disk.Activity)
 	if r.Job != nil {
 		disk.Job = r.Job.Process.PID
 	}
@@ -168,7 +169,21 @@ func (v *vm) activity() originapi.VM {
 		out.Disks = append(out.Disks, originapi.NamedDisk{Name: d.Name, Image: d.Image, Tag: d.Tag})
 	}
 	if v.boot != nil {
-		v.boot.fill(&out)
+		v.boot.Fill(&out)
 	}
 	return out
+}
+
+// trouble lists how the host has failed the VM's guest. It is never nil, so that JSON shows a list.
+func (v *vm) trouble(activity originapi.VM) []nodeapi.Trouble {
+	all := []nodeapi.Trouble{}
+	switch {
+	case v.detaching():
+		return all
+	case v.refused != nil:
+		return append(all, nodeapi.Trouble{Kind: nodeapi.Refused, Message: fmt.Sprintf("the disk is not served: %v", v.refused)})
+	case v.taken:
+		all = append(all, nodeapi.Trouble{Kind: nodeapi.Lost, Message: "the disk was taken from the job's guest, and kept"})
+	}
+	return append(all, v.boot.Trouble(activity)...)
 }

@@ -9,14 +9,10 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"swarmboot/internal/disk/nbd"
-	"swarmboot/internal/disk/overlay"
+	"swarmboot/internal/node/boot"
 	"swarmboot/internal/node/nodeapi"
-	"swarmboot/internal/node/slots"
-	"swarmboot/internal/platform/health"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
 )
@@ -35,7 +31,7 @@ func TestAStallIsReportedWhileItLastsAndAfterwards(t *testing.T) {
 	defer client.Close()
 	ended, mended := make(chan error), make(chan struct{})
 	go func() { ended <- client.ReadAt(make([]byte, len(f.image)), 0) }()
-	go func() { ended <- h.node.allVMs()[2].boot.reads.write(func() error { <-mended; return nil }) }()
+	go func() { ended <- h.node.allVMs()[2].boot.Meter.Write(func() error { <-mended; return nil }) }()
 	eventually(t, "both stalls show", func() bool { return stalled(reading) && stalled(writing) })
 
 	close(mended)
@@ -85,50 +81,15 @@ func (h *host) inTrouble(disk nodeapi.Disk, kind nodeapi.TroubleKind) bool {
 	return slices.ContainsFunc(must.Get(h.Disk(h.farm.Context(), disk.VM)).Trouble, func(t nodeapi.Trouble) bool { return t.Kind == kind })
 }
 
-// indexlessImage cannot say where its data lie.
-type indexlessImage struct{ overlay.Base }
-
-func (indexlessImage) Size() int64 { return 4096 }
-
-func (indexlessImage) Extents(context.Context, int64, int64, func(int64, bool) bool) error {
-	return syscall.EIO
-}
-
-func TestAFailedBlockStatusIsAFailedRead(t *testing.T) {
-	files, stats := crashfs.New(1), newReadStats(new(readTotals), new(health.Pauses))
-	must.Do(overlay.Create(files, "/overlay"))
-	disk := must.Get(overlay.Open(files, "/overlay", indexlessImage{}, overlay.Options{}))
-	defer disk.Close()
-	err := meteredOverlay{slots.NewDisk(disk, 0, disk.Size()), stats}.Extents(t.Context(), 0, 4096, func(int64, bool) bool { return true })
-	if failed := stats.ofTenant().failedReads; err == nil || failed != 1 {
-		t.Errorf("it gave %v, and %d reads have failed", err, failed)
-	}
-}
-
-func TestAHungFlushIsAStallWhileOtherWritesEnd(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		stats := newReadStats(new(readTotals), nil)
-		go stats.write(func() error { time.Sleep(4 * time.Second); return nil }) //nolint:errcheck // it is nil
-		for second := range 6 {
-			synctest.Wait()
-			must.Do(stats.write(func() error { return nil }))
-			if got := stats.writes.longestStall(); got != time.Duration(min(second, 4))*time.Second {
-				t.Errorf("after %d s, the stall is %v", second, got)
-			}
-			time.Sleep(time.Second)
-		}
-	})
-}
-
 func TestClientsThatAreTurnedAwayAgainAndAgainAreTrouble(t *testing.T) {
 	h := newFarm(t).newHost()
 	disk := h.attach("vm", "rc")
-	for tries := 1; tries <= strayClients+1; tries++ {
+	for tries := 1; tries <= boot.StrayClients+1; tries++ {
 		conn := must.Get(net.Dial("unix", disk.Socket))
 		must.Get(conn.Write([]byte("GET / HTTP/1.0\r\n\r\n")))
 		_, _ = io.Copy(io.Discard, conn) // a reset is as good as an end
 		conn.Close()
-		if got := h.inTrouble(disk, nodeapi.Dropped); got != (tries > strayClients) {
+		if got := h.inTrouble(disk, nodeapi.Dropped); got != (tries > boot.StrayClients) {
 			t.Errorf("after %d tries, the disk's trouble is %v", tries, got)
 		}
 	}

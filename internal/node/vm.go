@@ -16,6 +16,7 @@ import (
 
 	"swarmboot/internal/disk/device"
 	"swarmboot/internal/disk/overlay"
+	"swarmboot/internal/node/boot"
 	"swarmboot/internal/node/clients"
 	"swarmboot/internal/node/datadir"
 	"swarmboot/internal/node/nodeapi"
@@ -40,7 +41,7 @@ type vm struct {
 	refused error             // if set, the fields below are nil
 
 	sockets sockets
-	boot    *boot
+	boot    *boot.Boot
 	disk    *overlay.Disk
 	server  io.Closer
 }
@@ -160,11 +161,11 @@ func (n *Node) restore(v *vm) *vm {
 	for slot, disk := range disks {
 		images[slot].Plan, images[slot].Digest, images[slot].Size = n.resolver.plan(disk.Digest), disk.Digest, disk.ImageSize
 	}
-	past := used
+	past := boot.Used
 	if since, unused := v.clients.UnusedSince(); unused && since.IsZero() {
-		past = neverUsed
+		past = boot.NeverUsed
 	}
-	served, err := n.serve(v, n.newBoot(v.record, images, past))
+	served, err := n.serve(v, n.boots.Start(n.ctx, n.folders, v.record, images, past))
 	if err != nil {
 		return n.refuse(v.record, err)
 	}
@@ -172,27 +173,27 @@ func (n *Node) restore(v *vm) *vm {
 }
 
 // serve builds a disk's layers. It closes the sockets and the boot if it fails.
-func (n *Node) serve(v *vm, b *boot) (*vm, error) {
-	record, base := v.record, b.images()
+func (n *Node) serve(v *vm, b *boot.Boot) (*vm, error) {
+	record, base := v.record, b.Base()
 	disk, err := overlay.Open(n.guestFiles(), n.folders.Overlay(record.Name), base, overlay.Options{
 		Size: max(record.Size, base.Size()), Limit: record.OverlayLimit, Unsynced: record.Unsynced(), InUse: len(v.clients.List()) > 0 || v.clients.MayHaveUnseenWriter(),
 		Budget: n.overlays, Room: n.dir.GuestRoom, Reserve: n.dir.VMReserve.DoForGuest, Log: n.log.With("vm", record.Name),
 	})
 	if err != nil {
 		v.sockets.Close()
-		b.close()
+		b.Close()
 		return nil, err
 	}
-	connected := b.noteAbsence(v.cutOff)
+	connected := b.NoteAbsence(v.cutOff)
 	admit := func(ctx context.Context, peer net.Conn) (device.Pass, error) {
 		connected()
-		return n.admit(ctx, v, peer, b.reads)
+		return n.admit(ctx, v, peer, b.Meter)
 	}
 	var devices []*device.Device
 	for slot, d := range record.All() {
 		devices = append(devices, device.New(device.Config{
-			Name: nodeapi.ExportName(record.Name, d.Name), Disk: meteredOverlay{slots.NewDisk(disk, slot, d.Size), b.reads}, ReadOnly: record.ReadOnly || record.Kept,
-			Admit: admit, OnRequest: n.awake.Count, OnRead: b.reads.add, OnDrop: b.reads.addDrop, Budget: n.requests, Log: n.log.With("vm", record.Name),
+			Name: nodeapi.ExportName(record.Name, d.Name), Disk: b.Meter.Disk(slots.NewDisk(disk, slot, d.Size)), ReadOnly: record.ReadOnly || record.Kept,
+			Admit: admit, OnRequest: n.awake.Count, OnRead: b.Meter.AddRead, OnDrop: b.Meter.AddDrop, Budget: n.requests, Log: n.log.With("vm", record.Name),
 		}))
 	}
 	server := v.sockets.serve(devices)
@@ -200,7 +201,7 @@ func (n *Node) serve(v *vm, b *boot) (*vm, error) {
 }
 
 // admit counts a connection as a client's, or says why it is not served.
-func (n *Node) admit(ctx context.Context, v *vm, peer net.Conn, stats *readStats) (device.Pass, error) {
+func (n *Node) admit(ctx context.Context, v *vm, peer net.Conn, meter *boot.Meter) (device.Pass, error) {
 	caller, err := nodeapi.Peer(peer)
 	if err == nil && v.record.Owner == nil { // the socket is open to all who may control the node
 		err = caller.May(v.record.Name, v.record.User)
@@ -211,18 +212,19 @@ func (n *Node) admit(ctx context.Context, v *vm, peer net.Conn, stats *readStats
 	if err := n.checkFence(v, caller.Process); err != nil {
 		return nil, err
 	}
-	defer stats.writes.end(stats.writes.begin())
-	pass := v.clients.Admit(ctx, caller.Process)
-	if pass == nil {
-		return nil, net.ErrClosed
-	}
-	if v.clients.Unnoted() {
-		if err := n.withdrawEvidence(ctx); err != nil {
-			pass.Leave(false)
-			return nil, err
+	return meter.Admit(func() (*clients.Pass, error) {
+		pass := v.clients.Admit(ctx, caller.Process)
+		if pass == nil {
+			return nil, net.ErrClosed
 		}
-	}
-	return meteredPass{pass, stats}, nil
+		if v.clients.Unnoted() {
+			if err := n.withdrawEvidence(ctx); err != nil {
+				pass.Leave(false)
+				return nil, err
+			}
+		}
+		return pass, nil
+	})
 }
 
 // checkFence goes by the latest record, since an attach moves the fence and keeps the sockets.
@@ -243,7 +245,7 @@ func (v *vm) close() error {
 	if v.server == nil {
 		return v.sockets.Close()
 	}
-	defer v.boot.close()
+	defer v.boot.Close()
 	return errors.Join(v.server.Close(), v.disk.Close())
 }
 

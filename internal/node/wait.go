@@ -10,6 +10,7 @@ import (
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/platform/refcount"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -19,7 +20,7 @@ const maxWatches = 256
 // watches has one long poll of the origins for each image that attaches wait for, however many they are.
 type watches struct {
 	mu    sync.Mutex
-	byRef shared[catalog.Ref, watch]
+	byRef refcount.Map[catalog.Ref, watch]
 }
 
 type watch struct {
@@ -86,7 +87,7 @@ func (n *Node) watch(ref catalog.Ref) (_ watch, unwatch func(), _ error) {
 	if all.byRef[ref] == nil && len(all.byRef) >= maxWatches {
 		return watch{}, nil, retry.Later(fmt.Errorf("this host already waits for %d images, which is the most that it can", maxWatches))
 	}
-	w := all.byRef.take(ref, func() watch {
+	w := all.byRef.Take(ref, func() watch {
 		ctx, stop := context.WithCancel(n.ctx)
 		w := watch{make(chan struct{}), make(chan struct{}), stop}
 		n.tasks.Go(func() {
@@ -98,7 +99,7 @@ func (n *Node) watch(ref catalog.Ref) (_ watch, unwatch func(), _ error) {
 	return w, func() {
 		all.mu.Lock()
 		defer all.mu.Unlock()
-		if all.byRef.drop(ref) {
+		if all.byRef.Drop(ref) {
 			w.stop()
 		}
 	}, nil

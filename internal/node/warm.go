@@ -11,6 +11,7 @@ import (
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
+	"swarmboot/internal/node/boot"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/prefetch"
 	"swarmboot/internal/origin/catalog"
@@ -61,14 +62,14 @@ func (n *Node) Warm(ctx context.Context, w nodeapi.Warm) (out nodeapi.Warmed, er
 	defer n.origins.Release(image)
 	out = nodeapi.Warmed{Image: image.Name, Digest: image.Digest, Profiled: image.Plan.Name != piece.Name{}, Done: w.Wait}
 	if w.Wait {
-		hot, err := n.warmer.fetch(ctx, image, eager)
+		hot, err := n.warmer.fetch(ctx, image, boot.Eager)
 		if err != nil {
 			return out, err
 		}
 		n.placeAsTold(image.Record, time.Time{})
 		return out, n.keepHot(ctx, image.Digest, hot)
 	}
-	return out, n.warmer.start(pinned(image.Record), eager, true)
+	return out, n.warmer.start(pinned(image.Record), boot.Eager, true)
 }
 
 // placeAsTold places a warmed image whatever its use, also after a restart. ordered is when the farm's order came, or zero.
@@ -119,9 +120,9 @@ func (w *warmer) published(all []store.Record) {
 		return r.Commit || !w.node.resolver.succeeds(r) && !w.node.earned.includes(r.Digest)
 	})
 	slices.SortFunc(all, func(a, b store.Record) int { return store.OldestFirst(b, a) })
-	pace := eager
+	pace := boot.Eager
 	if w.node.config.BackgroundRate > 0 {
-		pace = idle
+		pace = boot.Idle
 	}
 	for _, record := range all[:min(len(all), maxExpected)] {
 		if w.node.resolver.cold(record.Digest) {
@@ -131,7 +132,7 @@ func (w *warmer) published(all []store.Record) {
 }
 
 // start warms an image in the background, until it is done or the origins refuse it. If somebody asked, the image is then placed.
-func (w *warmer) start(ref catalog.Ref, pace pace, asked bool) error {
+func (w *warmer) start(ref catalog.Ref, pace boot.Pace, asked bool) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if askedBefore, running := w.running[ref]; running {
@@ -159,7 +160,7 @@ func (w *warmer) start(ref catalog.Ref, pace pace, asked bool) error {
 	return nil
 }
 
-func (w *warmer) persist(ctx context.Context, ref catalog.Ref, pace pace) (_ store.Record, hot []piece.Ref, _ error) {
+func (w *warmer) persist(ctx context.Context, ref catalog.Ref, pace boot.Pace) (_ store.Record, hot []piece.Ref, _ error) {
 	backoff := retry.Backoff{Pause: warmRetry}
 	for {
 		image, err := w.node.resolver.resolveAfresh(ctx, ref)
@@ -178,11 +179,11 @@ func (w *warmer) persist(ctx context.Context, ref catalog.Ref, pace pace) (_ sto
 }
 
 // fetch returns the hot pieces, which may not have reached the disk yet.
-func (w *warmer) fetch(ctx context.Context, image originapi.Image, pace pace) ([]piece.Ref, error) {
+func (w *warmer) fetch(ctx context.Context, image originapi.Image, pace boot.Pace) ([]piece.Ref, error) {
 	start := time.Now()
-	use := w.node.images.use(image, pace)
-	defer use.release()
-	hot, err := use.prefetch.Warm(ctx)
+	use := w.node.images.Use(image, pace)
+	defer use.Release()
+	hot, err := use.Prefetch.Warm(ctx)
 	if err != nil {
 		return nil, retry.Later(fmt.Errorf("warming %s: %w", image.Name, err))
 	}

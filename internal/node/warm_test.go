@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"swarmboot/internal/node/boot"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/prefetch"
 	"swarmboot/internal/origin/catalog"
@@ -208,9 +209,9 @@ func TestFetchingAHotSetCountsAsProgress(t *testing.T) {
 	h := f.newHost(func(c *Config) { c.CacheLimit = 1 << 30 })
 	image := must.Get(h.node.resolver.resolveAfresh(t.Context(), catalog.Ref{Name: "large"}))
 	defer h.node.origins.Release(image)
-	use := h.node.images.use(image, eager)
-	defer use.release()
-	if hot := must.Get(use.prefetch.Warm(t.Context())); h.node.hotFetched.Load() == 0 {
+	use := h.node.images.Use(image, boot.Eager)
+	defer use.Release()
+	if hot := must.Get(use.Prefetch.Warm(t.Context())); h.node.hotFetched.Load() == 0 {
 		t.Errorf("%d pieces are no progress", len(hot))
 	}
 	h.node.hotFetched.Add(prefetch.Batch) // some pieces came before anybody waited for them

@@ -1,15 +1,14 @@
 package node
 
 import (
-	"fmt"
 	"os"
 	"strings"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/node/boot"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/origin/dashboard"
@@ -52,39 +51,6 @@ func TestANodeKnowsHowLongEachGuestWasWithoutIt(t *testing.T) {
 	}
 }
 
-func TestAStallLastsUntilTheGuestIsBackUnlessThatWasIdle(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		for back, want := range map[time.Duration]time.Duration{3 * time.Second: 7 * time.Second, time.Minute: 4 * time.Second} {
-			b := &boot{}
-			connected := b.noteAbsence(time.Now().Add(-4 * time.Second))
-			for range 2 { // the second is another connection
-				time.Sleep(back)
-				connected()
-			}
-			if b.stall != want {
-				t.Errorf("a guest that came %v after the node stalled for %v", back, b.stall)
-			}
-		}
-	})
-}
-
-func TestAReadThatWaitedForAPausedNodeIsSlow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		n := &Node{} // its pauses are the times in which nobody asks for them
-		waiting, inProgress, idle := newReadStats(&n.reads, &n.pauses), newReadStats(&n.reads, &n.pauses), newReadStats(&n.reads, &n.pauses)
-		n.pauses.Last()
-		time.Sleep(4 * time.Second)
-		waiting.add(0, time.Millisecond, nil)
-		waiting.add(0, time.Millisecond, nil)
-		inProgress.add(0, 4*time.Second, nil)
-		time.Sleep(time.Second)
-		idle.add(0, time.Millisecond, nil)
-		if got := fmt.Sprint(waiting.slow, inProgress.slow, idle.slow, n.reads.load().Slow(), inProgress.longest); got != "1 1 0 2 4s" {
-			t.Errorf("the slow reads are %s", got)
-		}
-	})
-}
-
 func TestAReadOfAGuestsOwnWritesIsWatchedWhileItHangs(t *testing.T) {
 	f := newFarm(t)
 	c := f.newCrashable()
@@ -105,27 +71,6 @@ func TestAReadOfAGuestsOwnWritesIsWatchedWhileItHangs(t *testing.T) {
 		now := must.Get(c.Disk(t.Context(), "vm"))
 		return now.Activity.Stuck() && len(now.Trouble) == 1
 	})
-}
-
-func TestAGuestsWorstStallIsItsLongestEvenAfterItsBoot(t *testing.T) {
-	t.Parallel()
-	n := &Node{} // its pauses are the times in which nobody asks for them
-	b := &boot{pauses: &n.pauses, since: time.Now(), reads: newReadStats(&n.reads, &n.pauses), base: &meteredBase{}}
-	b.reads.add(0, 0, nil)
-	v := &vm{boot: b}
-	v.activity()
-	const pause = 2100 * time.Millisecond
-	var longest time.Duration
-	for range 2 {
-		began := time.Now()
-		n.pauses.Last()
-		time.Sleep(pause)
-		n.pauses.Last()
-		longest = max(longest, time.Since(began))
-	}
-	if stall := v.activity().WaitNode; stall < pause-time.Second/2 || stall > longest {
-		t.Errorf("two pauses of %v count as %v", longest, stall)
-	}
 }
 
 func (f *testFarm) view(query originapi.WatchQuery) dashboard.View {
@@ -178,8 +123,8 @@ func TestAGuestThatStartsLongAfterARestartBoots(t *testing.T) {
 	h := f.newHost(func(c *Config) { c.Quiet = quiet })
 	disk := h.attach("vm", "rc")
 	h.restart()
-	time.Sleep(longQuiets * quiet)
-	h.node.vmNamed("vm").boot.advance(false)
+	time.Sleep(boot.LongQuiets * quiet)
+	h.node.vmNamed("vm").boot.Advance(false)
 	f.expect(disk, f.image[:4096])
 	h.awaitVM("the boot is timed", booted)
 }
@@ -191,18 +136,18 @@ func TestPiecesThatAreReadAgainAfterARestartAreNotNew(t *testing.T) {
 	disk := h.attach("vm", "large")
 	f.readMiBs(disk, 0, 8)
 	eventually(t, "the boot is saved", func() bool { // slow reads may have made an earlier lull
-		now := h.node.vmNamed("vm").boot.advance(false)
+		now := h.node.vmNamed("vm").boot.Advance(false)
 		return now.Took > 0 && now.Phase != records.Reading && h.node.folders.LoadBoot("vm", "").Boot == now
 	})
 	first := h.node.folders.LoadBoot("vm", "").Took
 	h.restart()
 	f.readMiBs(disk, 0, 8)
-	h.node.vmNamed("vm").boot.advance(false)
+	h.node.vmNamed("vm").boot.Advance(false)
 	if again := h.status().VMs[0].Activity; again.Booting || again.Boot != first {
 		t.Errorf("a boot of %v has become %+v", first, again)
 	}
 	f.readMiBs(disk, 20, 28)
-	h.node.vmNamed("vm").boot.advance(false)
+	h.node.vmNamed("vm").boot.Advance(false)
 	if more := h.status().VMs[0].Activity; more.Boot <= first {
 		t.Errorf("new pieces leave the boot at %v", more.Boot)
 	}

@@ -1,4 +1,4 @@
-package node
+package boot
 
 import (
 	"fmt"
@@ -38,8 +38,8 @@ func (w *writeWatch) longestStall() time.Duration {
 	return max(w.longest, w.open.age())
 }
 
-// strayClients may be turned away before that is trouble. A probe of the socket comes once, whereas a hypervisor tries again.
-const strayClients = 2
+// StrayClients may be turned away before that is trouble. A probe of the socket comes once, whereas a hypervisor tries again.
+const StrayClients = 2
 
 // drops counts the connections that the node has ended for a cause.
 type drops struct {
@@ -48,30 +48,22 @@ type drops struct {
 	cause  error // of the last
 }
 
-func (s *readStats) addDrop(cause error, served bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	before := s.tenant.drops
-	s.tenant.drops = drops{before.count + 1, before.served || served, cause}
+// AddDrop counts a connection that the node ended for a cause. served says that it was past its handshake.
+func (m *Meter) AddDrop(cause error, served bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	before := m.tenant.drops
+	m.tenant.drops = drops{before.count + 1, before.served || served, cause}
 }
 
-// trouble lists what the host has done wrong by a guest since it began to serve the disk, or the disk was resumed.
-func (n *Node) trouble(v *vm, a originapi.VM) []nodeapi.Trouble {
-	all := []nodeapi.Trouble{}
+// Trouble lists how the host has failed the guest since the node began to serve the disk, or since ForgetTrouble.
+// The figures in a must come from Fill.
+func (b *Boot) Trouble(a originapi.VM) (all []nodeapi.Trouble) {
 	add := func(kind nodeapi.TroubleKind, format string, args ...any) {
 		all = append(all, nodeapi.Trouble{Kind: kind, Message: fmt.Sprintf(format, args...)})
 	}
-	if v.refused != nil {
-		if !v.detaching() {
-			add(nodeapi.Refused, "the disk is not served: %v", v.refused)
-		}
-		return all
-	}
-	if v.taken {
-		add(nodeapi.Lost, "the disk was taken from the job's guest, and kept")
-	}
-	tenant := v.boot.reads.ofTenant()
-	if tenant.drops.served || tenant.drops.count > strayClients {
+	tenant := b.Meter.ofTenant()
+	if tenant.drops.served || tenant.drops.count > StrayClients {
 		add(nodeapi.Dropped, "the node dropped %d of the disk's connections: %v", tenant.drops.count, tenant.drops.cause)
 	}
 	if tenant.failedWrites > 0 {
@@ -80,8 +72,8 @@ func (n *Node) trouble(v *vm, a originapi.VM) []nodeapi.Trouble {
 	if tenant.failedReads > 0 {
 		add(nodeapi.FailedReads, "%d of the guest's reads failed: %s", tenant.failedReads, a.Failure)
 	}
-	read, write := max(tenant.longestRead, a.WaitingFor), v.boot.reads.writes.longestStall()
-	switch paused := n.pauses.Between(later(v.boot.since, tenant.since), time.Now()); {
+	read, write := max(tenant.longestRead, a.WaitingFor), b.Meter.writes.longestStall()
+	switch paused := b.pauses.Between(later(b.since, tenant.since), time.Now()); {
 	case paused > 0: // which also lengthens whatever was under way
 		add(nodeapi.Stall, "the node did not run for %.1f s", paused.Seconds())
 	case read > originapi.SlowRead:

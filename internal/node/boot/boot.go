@@ -1,4 +1,4 @@
-package node
+package boot
 
 import (
 	"cmp"
@@ -24,8 +24,12 @@ const (
 	maxOutage = 10 * time.Minute
 )
 
-// boot follows one guest's reads of one image: it steers prefetch by them, times them, and hands in their order.
-type boot struct {
+// Boot follows one guest's reads of one image: it steers prefetch by them, times them, and hands in their order.
+type Boot struct {
+	// All the disks of a VM share these two.
+	Meter  *Meter
+	Commit *CommitReads
+
 	record  records.VM
 	disk    records.Disk
 	origins *originapi.Client
@@ -34,17 +38,15 @@ type boot struct {
 	log     *slog.Logger
 	// id is "" unless a host has seen the disk from its start. Half a boot is no profile.
 	id   string
-	past diskPast
+	past Past
 
 	index   *index.Index
 	base    *meteredBase
-	reads   *readStats
 	guest   *prefetch.Guest // nil for a kept disk
 	since   time.Time       // when the node began to serve the disk
-	commit  *commitReads
 	rereads rereads
-	// others has the boots of the VM's further disks, by slot, if this is the first disk's. All share its reads and commit.
-	others map[int]*boot
+	// others has the boots of the VM's further disks, by slot, if this is the first disk's.
+	others map[int]*Boot
 
 	mu     sync.Mutex
 	timer  bootTimer
@@ -55,26 +57,41 @@ type boot struct {
 	release      func()
 }
 
-// diskPast is what a disk has been through when the node begins to serve it.
-type diskPast int
+// Past is what a disk has been through when the node begins to serve it.
+type Past int
 
+// The pasts of a disk.
 const (
-	justMade  diskPast = iota
-	neverUsed          // since it was made or resumed
-	used
+	JustMade  Past = iota
+	NeverUsed      // since it was made or resumed
+	Used
 )
 
-// newBoot returns the boot of a VM's first disk. images has an entry for each slot.
-func (n *Node) newBoot(record records.VM, images []originapi.Image, past diskPast) *boot {
-	reads, commit, disks := newReadStats(&n.reads, &n.pauses), new(commitReads), record.All()
-	start := func(slot int) *boot {
-		b := &boot{record: record, disk: disks[slot], origins: n.origins, folders: n.folders, past: past, pauses: &n.pauses, log: n.log,
-			reads: reads, commit: commit, since: time.Now(), stopWatching: func() {}}
-		n.startBoot(b, images[slot])
+// Host is what all the boots on one host share. Its fields must not change once it is in use.
+type Host struct {
+	Images  *Images
+	Origins *originapi.Client // takes the profiles
+	Totals  *Totals
+	Pauses  *health.Pauses
+	// Quiet is how long a guest must read nothing new for its boot to count as done; 0 = 5 s.
+	Quiet time.Duration
+	// Profiles says whether boots are handed in.
+	Profiles bool
+	Log      *slog.Logger
+}
+
+// Start returns the boot of a VM's first disk, given an image for each slot. It never waits for the network.
+// The boot is followed, and its progress is saved in folders, until ctx ends or Close is called.
+func (h *Host) Start(ctx context.Context, folders *records.VMs, record records.VM, images []originapi.Image, past Past) *Boot {
+	meter, commit, disks := newMeter(h.Totals, h.Pauses), new(CommitReads), record.All()
+	start := func(slot int) *Boot {
+		b := &Boot{record: record, disk: disks[slot], origins: h.Origins, folders: folders, past: past, pauses: h.Pauses, log: h.Log,
+			Meter: meter, Commit: commit, since: time.Now(), stopWatching: func() {}}
+		h.start(ctx, b, images[slot])
 		return b
 	}
 	first := start(0)
-	first.others = map[int]*boot{}
+	first.others = map[int]*Boot{}
 	for slot, disk := range disks {
 		if slot > 0 && !disk.Blank() {
 			first.others[slot] = start(slot)
@@ -83,40 +100,40 @@ func (n *Node) newBoot(record records.VM, images []originapi.Image, past diskPas
 	return first
 }
 
-func (n *Node) startBoot(b *boot, image originapi.Image) {
-	record, fresh := b.record, b.past == justMade
-	pace := eager
+func (h *Host) start(ctx context.Context, b *Boot, image originapi.Image) {
+	record, fresh := b.record, b.past == JustMade
+	pace := Eager
 	if record.Kept {
-		pace = never
+		pace = Never
 	} else if fresh {
-		n.calm.Attached()
+		h.Images.calm.Attached()
 	}
-	use := n.images.use(image, pace)
-	b.release, b.index = use.release, use.index
+	use := h.Images.Use(image, pace)
+	b.release, b.index = use.Release, use.Index
 	var touched func(index.Entry)
-	if use.prefetch != nil {
-		b.guest = use.prefetch.Guest()
-		removeGuest := n.decoded.AddGuest()
-		b.release = func() { removeGuest(); use.release() }
+	if use.Prefetch != nil {
+		b.guest = use.Prefetch.Guest()
+		removeGuest := h.Images.decoded.AddGuest()
+		b.release = func() { removeGuest(); use.Release() }
 		touched = func(e index.Entry) {
-			if !b.commit.reading() {
+			if !b.Commit.reading() {
 				b.rereads.touched(e.Offset) // first, so that the piece never counts as new
 				b.guest.Touched(e)
 			}
 		}
 	}
-	b.base = &meteredBase{pauses: b.pauses, Disk: imagedisk.New(waitedFor{n.pieces, n.calm}, n.decoded, use.index, touched)}
-	b.timer = bootTimer{attached: record.Since(), quiet: cmp.Or(n.config.Quiet, defaultQuiet)}
-	if fresh && n.isHost() {
+	b.base = &meteredBase{pauses: b.pauses, Disk: imagedisk.New(waitedFor{h.Images.source, h.Images.calm}, h.Images.decoded, use.Index, touched)}
+	b.timer = bootTimer{attached: record.Since(), quiet: cmp.Or(h.Quiet, defaultQuiet)}
+	if fresh && h.Profiles {
 		b.id = profile.NewBootID(time.Now())
 	}
 	if fresh {
 		b.timer.begin(b.disk.ImageSize)
 	} else {
-		b.goOn(n.folders.LoadBoot(record.Name, b.disk.Name))
+		b.goOn(b.folders.LoadBoot(record.Name, b.disk.Name))
 	}
 	if start := b.timer; start.Phase != records.Over {
-		ctx, cancel := context.WithCancel(n.ctx)
+		ctx, cancel := context.WithCancel(ctx)
 		done := make(chan struct{})
 		b.stopWatching = func() { cancel(); <-done }
 		go func() {
@@ -126,8 +143,8 @@ func (n *Node) startBoot(b *boot, image originapi.Image) {
 	}
 }
 
-// images returns what lies under the VM's overlay.
-func (b *boot) images() slots.Image {
+// Base returns what lies under the VM's overlay.
+func (b *Boot) Base() slots.Image {
 	images := make([]slots.Image, 1+len(b.record.Disks))
 	images[0] = b.base
 	for slot, other := range b.others {
@@ -136,9 +153,10 @@ func (b *boot) images() slots.Image {
 	return slots.Join(images)
 }
 
-func (b *boot) close() {
+// Close stops following the boot, and releases its images.
+func (b *Boot) Close() {
 	for _, other := range b.others {
-		other.close()
+		other.Close()
 	}
 	b.stopWatching()
 	if b.guest != nil {
@@ -147,30 +165,26 @@ func (b *boot) close() {
 	b.release()
 }
 
-func (b *boot) progress() progress {
+// Pieces returns how many pieces the guest of a disk that is not kept has read since Start.
+func (b *Boot) Pieces() int { return b.guest.Pieces() }
+
+func (b *Boot) progress() progress {
 	if b.guest == nil {
 		return progress{}
 	}
 	waited := b.base.lastWait()
-	pieces := b.guest.Pieces()
+	pieces := b.Pieces()
 	pieces = max(0, pieces-int(b.rereads.count.Load()))
 	return progress{pieces, later(b.guest.LastNewPiece(), waited), !waited.IsZero(), later(b.since, b.pauses.Last().To)}
 }
 
-func later(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
-}
-
-// advance brings the timer up to date. A copy of the disk is no boot, and adds nothing to one that came before it.
-func (b *boot) advance(detaching bool) records.Boot {
+// Advance brings the timer up to date. A copy of the disk is no boot, and adds nothing to one that came before it.
+func (b *Boot) Advance(detaching bool) records.Boot {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	was, p := b.timer.Boot, b.progress()
 	b.timer.advance(time.Now(), p)
-	if b.past == used && !p.begun() && time.Since(p.heard) >= longQuiets*b.timer.quiet {
+	if b.past == Used && !p.begun() && time.Since(p.heard) >= LongQuiets*b.timer.quiet {
 		b.timer.Phase = records.Over // the guest had nothing left to read
 	}
 	due := detaching || b.timer.Phase != was.Phase || p.pieces >= profile.SweepPieces
@@ -181,10 +195,10 @@ func (b *boot) advance(detaching bool) records.Boot {
 }
 
 // watch follows the boot until it is over. At each lull it hands in what is new, until an origin takes it.
-func (b *boot) watch(ctx context.Context, saved records.Boot, quiet time.Duration) {
+func (b *Boot) watch(ctx context.Context, saved records.Boot, quiet time.Duration) {
 	handed, retryAt, backoff := 0, time.Time{}, retry.Backoff{Pause: quiet, Max: 5 * time.Minute}
 	for retry.Sleep(ctx, quiet/5) {
-		now := b.advance(false)
+		now := b.Advance(false)
 		if now != saved {
 			if now.Took != saved.Took && b.disk.Name == "" {
 				b.log.Info("booted", "vm", b.record.Name, "image", b.record.Image, "took", now.Took)
@@ -194,7 +208,7 @@ func (b *boot) watch(ctx context.Context, saved records.Boot, quiet time.Duratio
 		}
 		owed := now.Pieces
 		if now.Phase == records.Over {
-			owed = b.guest.Pieces()
+			owed = b.Pieces()
 		}
 		switch {
 		case b.id == "" || now.Copy || handed >= owed:
@@ -212,9 +226,9 @@ func (b *boot) watch(ctx context.Context, saved records.Boot, quiet time.Duratio
 	}
 }
 
-// fill adds the guest's figures to a report.
-func (b *boot) fill(out *originapi.VM) {
-	b.reads.fill(out)
+// Fill adds the guest's figures to a report.
+func (b *Boot) Fill(out *originapi.VM) {
+	b.Meter.fill(out)
 	b.base.addWaits(out)
 	for _, other := range b.others {
 		other.base.addWaits(out)
@@ -228,23 +242,23 @@ func (b *boot) fill(out *originapi.VM) {
 	out.Copy, out.WaitNode, out.WaitAttach = b.timer.Copy, b.stall, b.attach
 }
 
-// noteReady ends the wait of the job that asked for the disk.
-func (b *boot) noteReady() {
+// NoteReady ends the wait of the job that asked for the disk.
+func (b *Boot) NoteReady() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.attach = time.Since(b.record.Attached)
 }
 
-func (b *boot) noteStall(length time.Duration) {
+func (b *Boot) noteStall(length time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.stall = max(b.stall, length)
 }
 
-// noteAbsence charges the guest with the time since its node went, and returns a call for when a client connects.
+// NoteAbsence charges the guest with the time since its node went, and returns a call for when a client connects.
 // QEMU doubles the pause between its tries, from a second. So a guest that comes back within twice the absence may have been waiting
 // all along, and a later one was idle.
-func (b *boot) noteAbsence(went time.Time) (connected func()) {
+func (b *Boot) NoteAbsence(went time.Time) (connected func()) {
 	if went.IsZero() {
 		return func() {}
 	}
@@ -257,9 +271,9 @@ func (b *boot) noteAbsence(went time.Time) (connected func()) {
 	})
 }
 
-// lastHandIn notes the boots of all disks as they are now, and returns a call that hands them in, even after close.
+// LastHandIn notes the boots of all disks as they are now, and returns a call that hands them in, even after close.
 // That reports whether an origin took the first disk's.
-func (b *boot) lastHandIn() func(context.Context) bool {
+func (b *Boot) LastHandIn() func(context.Context) bool {
 	if b == nil {
 		return func(context.Context) bool { return false }
 	}
@@ -278,15 +292,15 @@ func (b *boot) lastHandIn() func(context.Context) bool {
 	}
 }
 
-func (b *boot) ownLastHandIn() func(context.Context) bool {
-	if b.advance(true).Copy || b.id == "" || b.guest.Pieces() == 0 {
+func (b *Boot) ownLastHandIn() func(context.Context) bool {
+	if b.Advance(true).Copy || b.id == "" || b.Pieces() == 0 {
 		return func(context.Context) bool { return false }
 	}
 	order := b.guest.Boot()
 	return func(ctx context.Context) bool { return b.handIn(ctx, order) }
 }
 
-func (b *boot) handIn(ctx context.Context, order profile.Boot) bool {
+func (b *Boot) handIn(ctx context.Context, order profile.Boot) bool {
 	if len(order.Offsets) == 0 { // forgotten for want of memory
 		return true
 	}
@@ -297,4 +311,11 @@ func (b *boot) handIn(ctx context.Context, order profile.Boot) bool {
 		b.log.Warn("no origin took the boot's profile", "vm", b.record.Name, "err", err)
 	}
 	return err == nil
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
 }

@@ -1,4 +1,4 @@
-package node
+package boot
 
 import (
 	"time"
@@ -8,8 +8,8 @@ import (
 
 const (
 	defaultQuiet = 5 * time.Second
-	// A lull of longQuiets times the quiet ends a boot for good.
-	longQuiets = 12
+	// A lull of LongQuiets times the quiet ends a boot for good.
+	LongQuiets = 12
 	// After a shorter one, the boot goes on if the guest adds one in resumeShare to the pieces that it has read.
 	resumeShare = 10
 	// A guest that has read under earlyPieces, and under one for each 16 MiB of its image, may be in its firmware or boot menu.
@@ -42,7 +42,7 @@ func (t *bootTimer) begin(imageSize int64) {
 }
 
 func (t *bootTimer) advance(now time.Time, p progress) {
-	pieces, long := t.before+p.pieces, longQuiets*t.quiet
+	pieces, long := t.before+p.pieces, LongQuiets*t.quiet
 	still := func(since time.Time) time.Duration { return min(now.Sub(since), now.Sub(p.heard)) }
 	if t.Phase == records.Lull && pieces-t.Pieces > t.Pieces/resumeShare {
 		t.Phase = records.Reading

@@ -1,4 +1,4 @@
-package node
+package boot
 
 import (
 	"cmp"
@@ -12,6 +12,7 @@ import (
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 
+	"swarmboot/internal/disk/device"
 	"swarmboot/internal/disk/imagedisk"
 	"swarmboot/internal/disk/overlay"
 	"swarmboot/internal/node/clients"
@@ -29,8 +30,8 @@ const (
 
 var watchEpoch = time.Now()
 
-// readTotals counts every read that a node has served, so it outlives the VMs.
-type readTotals struct {
+// Totals counts every read that a node has served, so it outlives the VMs.
+type Totals struct {
 	byLatency      [len(originapi.LatencyBounds) + 1]atomic.Int64
 	failed, micros atomic.Int64
 	failedWrites   atomic.Int64
@@ -45,7 +46,7 @@ func (m *moment) note() { m.at.Store(new(time.Now())) }
 
 func (m *moment) load() time.Time { return *cmp.Or(m.at.Load(), &time.Time{}) }
 
-func (t *readTotals) add(took time.Duration, err error) {
+func (t *Totals) add(took time.Duration, err error) {
 	if took > originapi.SlowRead {
 		t.lastSlow.note()
 	}
@@ -58,7 +59,14 @@ func (t *readTotals) add(took time.Duration, err error) {
 	}
 }
 
-func (t *readTotals) load() originapi.Reads {
+// FailedWrites counts the writes and flushes that have failed.
+func (t *Totals) FailedWrites() int64 { return t.failedWrites.Load() }
+
+// Latest returns when a read was last slow, and when a read or write last failed.
+func (t *Totals) Latest() (slow, failed time.Time) { return t.lastSlow.load(), t.lastFailed.load() }
+
+// Reads counts the reads by their latency.
+func (t *Totals) Reads() originapi.Reads {
 	reads := originapi.Reads{Failed: t.failed.Load(), Seconds: float64(t.micros.Load()) / 1e6}
 	for i := range t.byLatency {
 		reads.ByLatency[i] = t.byLatency[i].Load()
@@ -66,9 +74,9 @@ func (t *readTotals) load() originapi.Reads {
 	return reads
 }
 
-// readStats counts one guest's reads.
-type readStats struct {
-	totals *readTotals
+// Meter counts one guest's reads.
+type Meter struct {
+	totals *Totals
 	pauses *health.Pauses
 	writes writeWatch
 	damage atomic.Pointer[error] // in the overlay, that a read has met since the latest commit began
@@ -92,56 +100,68 @@ type tenantStats struct {
 	drops                     drops
 }
 
-// forgetTrouble is for a disk that nobody is using.
-func (s *readStats) forgetTrouble() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.tenant = tenantStats{since: time.Now()}
-	s.writes.forget()
+// ForgetTrouble is for a disk that nobody is using.
+func (m *Meter) ForgetTrouble() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.tenant = tenantStats{since: time.Now()}
+	m.writes.forget()
 }
 
-func (s *readStats) ofTenant() tenantStats {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.tenant
+func (m *Meter) ofTenant() tenantStats {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.tenant
 }
 
-func newReadStats(totals *readTotals, pauses *health.Pauses) *readStats {
-	return &readStats{totals: totals, pauses: pauses, lastRead: time.Since(watchEpoch), micros: hdrhistogram.New(1, time.Hour.Microseconds(), 2)}
+func newMeter(totals *Totals, pauses *health.Pauses) *Meter {
+	return &Meter{totals: totals, pauses: pauses, lastRead: time.Since(watchEpoch), micros: hdrhistogram.New(1, time.Hour.Microseconds(), 2)}
 }
 
-func (s *readStats) add(_ int, took time.Duration, err error) {
-	if errors.Is(err, overlay.ErrDamaged) {
-		s.damage.Store(new(err))
+// Damage returns the error of the latest read that met a damaged overlay since ForgetDamage, or nil.
+func (m *Meter) Damage() error {
+	if damage := m.damage.Load(); damage != nil {
+		return *damage
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	took += s.timeInQueue(took)
-	s.totals.add(took, err)
-	_ = s.micros.RecordValue(min(took, time.Hour).Microseconds()) // always in range
-	s.longest, s.tenant.longestRead = max(s.longest, took), max(s.tenant.longestRead, took)
+	return nil
+}
+
+// ForgetDamage clears Damage.
+func (m *Meter) ForgetDamage() { m.damage.Store(nil) }
+
+// AddRead counts a read that has ended.
+func (m *Meter) AddRead(_ int, took time.Duration, err error) {
+	if errors.Is(err, overlay.ErrDamaged) {
+		m.damage.Store(new(err))
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	took += m.timeInQueue(took)
+	m.totals.add(took, err)
+	_ = m.micros.RecordValue(min(took, time.Hour).Microseconds()) // always in range
+	m.longest, m.tenant.longestRead = max(m.longest, took), max(m.tenant.longestRead, took)
 	if took > originapi.SlowRead {
-		s.slow++
+		m.slow++
 	}
 	if err != nil {
-		s.tenant.failedReads++
-		s.failed, s.failure = s.failed+1, fmt.Sprintf(failureFormat, err)
+		m.tenant.failedReads++
+		m.failed, m.failure = m.failed+1, fmt.Sprintf(failureFormat, err)
 	}
 }
 
 // timeInQueue charges a pause of the node to a disk's first read after it, if that was waiting when the node woke.
 // Neither a socket nor a ring says when a request came, so this is the most that it can have waited. It needs s.mu.
-func (s *readStats) timeInQueue(took time.Duration) time.Duration {
-	before := s.lastRead
-	s.lastRead = time.Since(watchEpoch)
-	if s.lastRead-took-before <= originapi.SlowRead {
+func (m *Meter) timeInQueue(took time.Duration) time.Duration {
+	before := m.lastRead
+	m.lastRead = time.Since(watchEpoch)
+	if m.lastRead-took-before <= originapi.SlowRead {
 		return 0
 	}
-	pause := s.pauses.Last()
-	if watchEpoch.Add(s.lastRead-took).Sub(pause.To).Abs() > wakingTime {
+	pause := m.pauses.Last()
+	if watchEpoch.Add(m.lastRead-took).Sub(pause.To).Abs() > wakingTime {
 		return 0
 	}
-	return min(pause.Length(), s.lastRead-took-before)
+	return min(pause.Length(), m.lastRead-took-before)
 }
 
 // underWay has the start of each request in progress, the oldest first.
@@ -167,87 +187,100 @@ func (u *underWay) end(start time.Time) (wasOldest bool) {
 	return i == 0
 }
 
-func (s *readStats) endWait(start time.Time) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.waiting.end(start)
+func (m *Meter) endWait(start time.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.waiting.end(start)
 }
 
-// write watches a write or flush, and counts its error.
-func (s *readStats) write(do func() error) error {
-	start := s.writes.begin()
+// Write watches a write or flush, and counts its error.
+func (m *Meter) Write(do func() error) error {
+	start := m.writes.begin()
 	err := do()
-	s.writes.end(start)
+	m.writes.end(start)
 	if err != nil {
-		s.totals.lastFailed.note()
-		s.totals.failedWrites.Add(1)
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.tenant.failedWrites++
-		s.failedWrites, s.failure = s.failedWrites+1, fmt.Sprintf(failureFormat, err)
+		m.totals.lastFailed.note()
+		m.totals.failedWrites.Add(1)
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.tenant.failedWrites++
+		m.failedWrites, m.failure = m.failedWrites+1, fmt.Sprintf(failureFormat, err)
 	}
 	return err
 }
 
-func (s *readStats) fill(out *originapi.VM) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	out.Reads, out.SlowReads, out.FailedReads, out.ReadMax = s.micros.TotalCount(), s.slow, s.failed, s.longest
-	out.FailedWrites, out.Failure = s.failedWrites, s.failure
-	out.Waiting, out.WaitingFor = len(s.waiting), s.waiting.age()
-	out.ReadP50 = min(time.Duration(s.micros.ValueAtQuantile(50))*time.Microsecond, s.longest)
-	out.ReadP99 = min(time.Duration(s.micros.ValueAtQuantile(99))*time.Microsecond, s.longest)
+func (m *Meter) fill(out *originapi.VM) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	out.Reads, out.SlowReads, out.FailedReads, out.ReadMax = m.micros.TotalCount(), m.slow, m.failed, m.longest
+	out.FailedWrites, out.Failure = m.failedWrites, m.failure
+	out.Waiting, out.WaitingFor = len(m.waiting), m.waiting.age()
+	out.ReadP50 = min(time.Duration(m.micros.ValueAtQuantile(50))*time.Microsecond, m.longest)
+	out.ReadP99 = min(time.Duration(m.micros.ValueAtQuantile(99))*time.Microsecond, m.longest)
+}
+
+// Disk returns a disk whose waits and failed writes the meter sees.
+func (m *Meter) Disk(disk slots.Disk) device.Disk { return meteredOverlay{disk, m} }
+
+// Admit counts the time that admit takes as a wait for the host's disk, and watches the first write of the client that it lets in.
+func (m *Meter) Admit(admit func() (*clients.Pass, error)) (device.Pass, error) {
+	defer m.writes.end(m.writes.begin())
+	pass, err := admit()
+	if err != nil {
+		return nil, err
+	}
+	return meteredPass{pass, m}, nil
 }
 
 // meteredOverlay notes the requests that wait, and the writes that fail. Reads that need not wait pass untouched.
 type meteredOverlay struct {
 	slots.Disk
-	stats *readStats
+	meter *Meter
 }
 
 func (m meteredOverlay) ReadAt(ctx context.Context, p []byte, off int64) error {
-	defer m.stats.endWait(m.stats.waiting.begin(&m.stats.mu))
+	defer m.meter.endWait(m.meter.waiting.begin(&m.meter.mu))
 	return m.Disk.ReadAt(ctx, p, off)
 }
 
 // Extents counts as a read only if it is late or fails, since it brings the guest no data.
 func (m meteredOverlay) Extents(ctx context.Context, off, length int64, yield func(length int64, zero bool) bool) error {
-	start := m.stats.waiting.begin(&m.stats.mu)
-	defer m.stats.endWait(start)
+	start := m.meter.waiting.begin(&m.meter.mu)
+	defer m.meter.endWait(start)
 	err := m.Disk.Extents(ctx, off, length, yield)
 	if took := time.Since(start); ctx.Err() == nil && (err != nil || took > originapi.SlowRead) {
-		m.stats.add(0, took, err)
+		m.meter.AddRead(0, took, err)
 	}
 	return err
 }
 
 func (m meteredOverlay) WriteAt(p []byte, off int64) error {
-	return m.stats.write(func() error { return m.Disk.WriteAt(p, off) })
+	return m.meter.Write(func() error { return m.Disk.WriteAt(p, off) })
 }
 
 func (m meteredOverlay) StageAt(p []byte, off int64) error {
-	return m.stats.write(func() error { return m.Disk.StageAt(p, off) })
+	return m.meter.Write(func() error { return m.Disk.StageAt(p, off) })
 }
 
-func (m meteredOverlay) Acknowledge() error { return m.stats.write(m.Disk.Acknowledge) }
+func (m meteredOverlay) Acknowledge() error { return m.meter.Write(m.Disk.Acknowledge) }
 
 func (m meteredOverlay) Zero(off, length int64) error {
-	return m.stats.write(func() error { return m.Disk.Zero(off, length) })
+	return m.meter.Write(func() error { return m.Disk.Zero(off, length) })
 }
 
-func (m meteredOverlay) Flush() error { return m.stats.write(m.Disk.Flush) }
+func (m meteredOverlay) Flush() error { return m.meter.Write(m.Disk.Flush) }
 
 // meteredPass watches a connection's first write, which waits for the disk's folder to have its writer.
 type meteredPass struct {
 	*clients.Pass
-	stats *readStats
+	meter *Meter
 }
 
 func (m meteredPass) Claim() error {
 	if m.Wrote() {
 		return nil
 	}
-	defer m.stats.writes.end(m.stats.writes.begin())
+	defer m.meter.writes.end(m.meter.writes.begin())
 	return m.Pass.Claim()
 }
 
@@ -255,7 +288,7 @@ func (m meteredPass) MayWrite() error {
 	if m.Wrote() {
 		return nil
 	}
-	return m.stats.write(m.Pass.MayWrite)
+	return m.meter.Write(m.Pass.MayWrite)
 }
 
 // meteredBase notes what a VM's reads of the image wait for. Those that need not wait pass untouched.

@@ -1,4 +1,4 @@
-package node
+package boot
 
 import (
 	"slices"
@@ -22,7 +22,7 @@ func (r *rereads) touched(offset int64) {
 }
 
 // goOn takes up the boot of a disk that is not new. It must come before the first read.
-func (b *boot) goOn(saved records.SavedBoot) {
+func (b *Boot) goOn(saved records.SavedBoot) {
 	if !saved.Resumed.Equal(b.record.Resumed) { // it was an earlier guest's
 		b.timer.begin(b.disk.ImageSize)
 	} else {
@@ -36,7 +36,7 @@ func (b *boot) goOn(saved records.SavedBoot) {
 }
 
 // save lets the node's next run go on with the boot.
-func (b *boot) save(now records.Boot) {
+func (b *Boot) save(now records.Boot) {
 	saved := records.SavedBoot{Boot: now, Resumed: b.record.Resumed}
 	if now.Phase != records.Over {
 		saved.Read = slices.Concat(b.rereads.earlier, b.guest.Boot().Offsets)
