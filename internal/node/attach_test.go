@@ -128,7 +128,7 @@ func TestADamagedVMIsRefusedAlone(t *testing.T) {
 	good, noOverlay, noRecord := h.attach("good", "rc"), h.attach("no-overlay", "rc"), h.attach("no-record", "rc")
 	want, mislaid := f.scribble(good), f.scribble(noOverlay)
 	must.Do(h.node.Close())
-	overlay := h.node.folders.Overlay(noOverlay.VM)
+	overlay := h.folders().Overlay(noOverlay.VM)
 	must.Do(os.Rename(overlay, overlay+"-away"))
 	must.Do(os.Truncate(h.node.path("vms", noRecord.VM, "vm.json"), 20))
 	h.start()

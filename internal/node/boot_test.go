@@ -50,7 +50,7 @@ func TestABootAndItsProfileGoOnAfterALull(t *testing.T) {
 	first := h.awaitVM("the first lull", booted)
 	f.readMiBs(disk, 20, 36)
 	h.awaitVM("the boot includes the lull", func(vm originapi.VM) bool { return booted(vm) && vm.Boot > first.Boot+time.Second })
-	eventually(t, "the origin has the whole profile", func() bool { return f.profiled(disk.Digest) == h.node.allVMs()[0].boot.Pieces() })
+	eventually(t, "the origin has the whole profile", func() bool { return f.profiled(disk.Digest) == h.boot("vm").Pieces() })
 }
 
 func TestACopyOfTheDiskIsNoBoot(t *testing.T) {
@@ -92,7 +92,7 @@ func TestABootIsTimedAcrossARestart(t *testing.T) {
 	if whole.Boot < restarted {
 		t.Errorf("the boot took %v, though the node restarted after %v", whole.Boot, restarted)
 	}
-	eventually(t, "the boot is saved", func() bool { return h.node.folders.LoadBoot("vm", "").Took > 0 })
+	eventually(t, "the boot is saved", func() bool { return h.folders().LoadBoot("vm", "").Took > 0 })
 	h.restart()
 	if again := h.status().VMs[0].Activity; again.Boot != whole.Boot || again.Booting {
 		t.Errorf("after another restart the boot is %+v", again)

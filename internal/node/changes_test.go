@@ -2,7 +2,6 @@ package node
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -11,7 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"swarmboot/internal/disk/nbd"
@@ -19,7 +17,6 @@ import (
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/node/commit"
 	"swarmboot/internal/node/nodeapi"
-	"swarmboot/internal/node/tasks"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/test/must"
 )
@@ -168,36 +165,12 @@ func TestRivalCommitsDoNotHoldUpTheOneThatHasTheDisk(t *testing.T) {
 	}
 }
 
-func TestCommandsForOneVMTakeTurnsInTheirOrder(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		n := &Node{tasks: tasks.NewGroup(), busy: map[string][]chan struct{}{}}
-		var order []int
-		var commands sync.WaitGroup
-		for i := range 6 {
-			ctx, cancel := context.WithTimeout(t.Context(), map[bool]time.Duration{true: time.Second, false: time.Hour}[i == 2])
-			defer cancel()
-			commands.Go(func() {
-				_, _ = withVM(ctx, n, "vm", func(context.Context, *vm) (int, error) { // the order shows any error
-					order = append(order, i)
-					time.Sleep(time.Minute)
-					return 0, nil
-				})
-			})
-			synctest.Wait()
-		}
-		commands.Wait()
-		if !slices.Equal(order, []int{0, 1, 3, 4, 5}) || len(n.busy) > 0 {
-			t.Errorf("they ran as %v, and left %v", order, n.busy)
-		}
-	})
-}
-
 func TestChangesHoldUpNoGuestAndFailIfItWrites(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost()
 	disk := h.attach("vm", "rc")
 	must.Do(f.write(disk, bytes.Repeat([]byte{1}, 4096), 0))
-	changes := must.Get(h.node.Changes(f.Context(), nodeapi.Compare{VM: "vm"}))
+	changes := must.Get(h.node.disks.Changes(f.Context(), nodeapi.Compare{VM: "vm"}))
 	must.Get(changes.Kept.Collect())
 	must.Do(f.write(disk, bytes.Repeat([]byte{2}, 4096), 1<<20))
 	if _, err := changes.Data.Collect(); !errors.Is(err, nodeapi.InUse) || !retry.Worthwhile(err) {

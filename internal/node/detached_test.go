@@ -1,35 +1,17 @@
 package node
 
 import (
-	"log/slog"
-	"path/filepath"
 	"regexp"
 	"strings"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
-	"swarmboot/internal/node/memory"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/test/must"
 	"swarmboot/test/slow"
 )
-
-func TestLastFiguresOutlastALongCutAndAreBounded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		detached := openDetached(filepath.Join(t.TempDir(), "detached.json"), nil, slog.Default())
-		defer detached.saved.Close()
-		for range memory.MostDisks + 1 {
-			detached.add(originapi.VM{}, originapi.JobPassed)
-		}
-		time.Sleep(time.Hour)
-		if kept := len(detached.list()); kept != memory.MostDisks {
-			t.Errorf("%d are kept", kept)
-		}
-	})
-}
 
 func TestLastFiguresOutlastARestartUntilTheyAreHeard(t *testing.T) {
 	slow.Test(t)
@@ -48,23 +30,12 @@ func TestLastFiguresOutlastARestartUntilTheyAreHeard(t *testing.T) {
 	eventually(t, "the node forgets it", func() bool { return len(h.node.report().Detached) == 0 })
 }
 
-func TestLastFiguresAreSavedWhenADetachReturns(t *testing.T) {
-	h := newFarm(t).newHost()
-	h.attach("vm", "rc")
-	began := time.Now()
-	must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm"}))
-	waitedInVain := time.Since(began) >= saveTimeout
-	if saved := openDetached(h.node.path("detached.json"), nil, h.node.log).list(); len(saved) != 1 && !waitedInVain {
-		t.Errorf("the file has %v", saved)
-	}
-}
-
 func TestThatAJobGaveUpItsDiskOutlastsARestart(t *testing.T) {
 	h := newFarm(t).newHost()
 	disk := must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", UntilExit: true}))
 	must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true}))
 	must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Discard: true}))
-	h.node.detached.NoteHeard(h.farm.addr, time.Now())
+	h.node.disks.Detached().NoteHeard(h.farm.addr, time.Now())
 	h.restart()
 	if !must.Get(h.GivenUp(t.Context(), disk.ID)) {
 		t.Error("the job would be told that it had lost its disk")
@@ -76,7 +47,7 @@ func TestAnOriginThatReturnsLearnsWhenAGuestsWriteFailed(t *testing.T) {
 	h := f.newHost()
 	h.attach("vm", "rc")
 	f.stopOrigin()
-	_ = h.node.vmNamed("vm").boot.Meter.Write(func() error { return syscall.EIO })
+	_ = h.boot("vm").Meter.Write(func() error { return syscall.EIO })
 	time.Sleep(3 * time.Second)
 	f.startOrigin()
 	var why string

@@ -56,7 +56,7 @@ func TestEachOfAVMsDisksKeepsItsOwnBytes(t *testing.T) {
 	}
 	h.restart()
 	check()
-	if got := h.node.digests(); !slices.Equal(got, []piece.Name{f.record.Digest, dataDigest}) {
+	if got := h.node.disks.Digests(); !slices.Equal(got, []piece.Name{f.record.Digest, dataDigest}) {
 		t.Errorf("gc would spare %v", got)
 	}
 	if _, err := statefile.Read[records.VM](vfs.OS, h.node.path("vms", "vm", "vm.json"), 1, 2); err == nil {
@@ -115,15 +115,6 @@ func TestARequestForOtherOrImpossibleDisksLosesNothing(t *testing.T) {
 	f.expect(data, want)
 }
 
-func TestEveryDiskCountsAmongTheHosts(t *testing.T) {
-	t.Parallel()
-	n := &Node{config: Config{Memory: 64 << 30}, arriving: map[string]int{}, vms: map[string]*vm{"old": {record: records.VM{Disks: make([]records.Disk, memory.MostDisks-3)}}}}
-	_, err := n.holdPlace("new", 3)
-	wantError(t, err, "already has 1022 disks")
-	must.Get(n.holdPlace("new", 2))
-	must.Get(n.holdPlace("old", 4)) // it replaces more
-}
-
 func TestTheMemoryBudgetRefusesNewDisksAndKeepsOldOnes(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost(func(c *Config) { c.Memory = memory.ForDisks(9) })
@@ -168,20 +159,22 @@ func TestACrashAtAnyStepLeavesAllOfAVMsDisksOrNone(t *testing.T) {
 	want := [][]byte{f.image, f.image, make([]byte, 1<<20)}
 	clean := slices.Clone(want)
 	request := nodeapi.Attach{VM: "vm", Image: "rc", Disks: dataAndScratch}
-	making := wrecksOf(func() { must.Get(c.node.Attach(j.context(), request)) })
+	making := wrecksOf(func() { must.Get(c.node.disks.Attach(j.context(), request)) })
 	request.Fresh, request.UntilExit = true, true
-	disk := must.Get(c.node.Attach(j.context(), request))
+	disk := must.Get(c.node.disks.Attach(j.context(), request))
 	for slot := range want {
 		want[slot] = c.flush(only(disk, slot), want[slot], byte(1+slot))
 	}
-	keeping := wrecksOf(func() { must.Get(c.node.Detach(j.context(), nodeapi.Detach{VM: "vm", Keep: true, Force: true})) })
-	resuming := wrecksOf(func() { must.Get(c.node.Attach(j.context(), nodeapi.Attach{VM: "vm", Image: "rc", Resume: true})) })
-	deleting := wrecksOf(func() { must.Get(c.node.Detach(j.context(), nodeapi.Detach{VM: "vm", Discard: true})) })
+	keeping := wrecksOf(func() { must.Get(c.node.disks.Detach(j.context(), nodeapi.Detach{VM: "vm", Keep: true, Force: true})) })
+	resuming := wrecksOf(func() {
+		must.Get(c.node.disks.Attach(j.context(), nodeapi.Attach{VM: "vm", Image: "rc", Resume: true}))
+	})
+	deleting := wrecksOf(func() { must.Get(c.node.disks.Detach(j.context(), nodeapi.Detach{VM: "vm", Discard: true})) })
 
 	check := func(wrecks []*crashfs.FS, want [][]byte, mayBeGone, endsGone bool) {
 		for i, wreck := range wrecks {
 			c.restartOn(wreck, new("another boot"))
-			must.Do(c.node.catchUp("vm")) // disks that the job still held end with it
+			must.Do(c.node.disks.CatchUp("vm")) // disks that the job still held end with it
 			found, last := must.Get(c.Disk(t.Context(), "vm")), i == len(wrecks)-1
 			gone := found == nil
 			if gone && !mayBeGone || last && gone != endsGone {

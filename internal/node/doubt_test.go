@@ -93,13 +93,13 @@ func TestOnlyAJobThatStartedEndsTheDiskThatItResumed(t *testing.T) {
 	want := f.scribble(disk)
 	for _, started := range []bool{false, true} {
 		j := newJob(t)
-		must.Get(h.node.Attach(j.context(), nodeapi.Attach{VM: "vm", Image: "rc", Resume: true, UntilExit: true, Pending: true}))
+		must.Get(h.node.disks.Attach(j.context(), nodeapi.Attach{VM: "vm", Image: "rc", Resume: true, UntilExit: true, Pending: true}))
 		if started {
-			must.Get(h.node.Start(j.context(), nodeapi.Start{VM: "vm"}))
+			must.Get(h.node.disks.Start(j.context(), nodeapi.Start{VM: "vm"}))
 		}
 		h.restart()
 		j.end()
-		if must.Do(h.node.catchUp("vm")); h.has("vm") == started {
+		if must.Do(h.node.disks.CatchUp("vm")); h.has("vm") == started {
 			t.Fatalf("the job started: %v, and its disk is left: %[1]v", started)
 		}
 		if !started {
@@ -257,11 +257,11 @@ func TestAResumeThatCannotBeUndoneAtOnceLeavesTheDiskKept(t *testing.T) {
 	if _, err := c.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", Resume: true}); err == nil {
 		t.Fatal("the disk was resumed without its files")
 	}
-	if must.Do(c.node.catchUp("vm")); !c.status().VMs[0].Kept {
+	if must.Do(c.node.disks.CatchUp("vm")); !c.status().VMs[0].Kept {
 		t.Error("the disk is no longer kept")
 	}
 	c.files.SetHook(nil)
-	eventually(t, "the record is saved", func() bool { record, _ := c.node.folders.Load("vm"); return record.Kept })
+	eventually(t, "the record is saved", func() bool { record, _ := c.folders().Load("vm"); return record.Kept })
 	kept := must.Get(c.Detach(t.Context(), nodeapi.Detach{VM: "vm"})).Kept
 	if kept == nil {
 		t.Fatal("a plain detach deleted the disk")
@@ -289,8 +289,8 @@ func TestAResumeThatIsNotSavedLeavesTheKeptDiskOpenToReaders(t *testing.T) {
 func TestAJobIsKnownWithoutItsStartTime(t *testing.T) {
 	h, j := newFarm(t).newHost(), newJob(t)
 	vague := job{ID: process.ID{Boot: j.Boot, PID: j.PID}}
-	must.Get(h.node.Attach(vague.context(), nodeapi.Attach{VM: "vm", Image: "rc", UntilExit: true, KeepOnFailure: true}))
-	if must.Get(h.node.Detach(j.context(), nodeapi.Detach{VM: "vm", Outcome: nodeapi.JobFailed})).Kept == nil {
+	must.Get(h.node.disks.Attach(vague.context(), nodeapi.Attach{VM: "vm", Image: "rc", UntilExit: true, KeepOnFailure: true}))
+	if must.Get(h.node.disks.Detach(j.context(), nodeapi.Detach{VM: "vm", Outcome: nodeapi.JobFailed})).Kept == nil {
 		t.Error("the job's end was ignored")
 	}
 }
@@ -311,11 +311,11 @@ func TestAJobThatTheNodeCanNoLongerSeeEndsItsDiskByItsID(t *testing.T) {
 	h := f.newHost()
 	j := newJob(t)
 	j.Namespace++
-	disk := must.Get(h.node.Attach(j.context(), nodeapi.Attach{VM: "vm", Image: "rc", UntilExit: true, KeepOnFailure: true}))
+	disk := must.Get(h.node.disks.Attach(j.context(), nodeapi.Attach{VM: "vm", Image: "rc", UntilExit: true, KeepOnFailure: true}))
 	j.end() // its PID means nothing here
 	unseen := job{ID: process.Of(0)}.context()
 	for _, id := range []string{"", disk.ID} {
-		if kept := must.Get(h.node.Detach(unseen, nodeapi.Detach{VM: "vm", ID: id, Outcome: nodeapi.JobFailed})).Kept; (kept != nil) != (id != "") {
+		if kept := must.Get(h.node.disks.Detach(unseen, nodeapi.Detach{VM: "vm", ID: id, Outcome: nodeapi.JobFailed})).Kept; (kept != nil) != (id != "") {
 			t.Errorf("with the ID %q, what is kept is %v", id, kept)
 		}
 	}

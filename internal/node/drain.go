@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -86,7 +85,7 @@ func (n *Node) Drain(ctx context.Context, d nodeapi.Drain) (out nodeapi.Drained,
 		return out, err
 	}
 	defer end()
-	patient, cancel := context.WithTimeout(ctx, drainTimeout)
+	limited, cancel := context.WithTimeout(ctx, drainTimeout)
 	defer cancel()
 	var unfinished []string
 	if d.Undo {
@@ -94,16 +93,16 @@ func (n *Node) Drain(ctx context.Context, d nodeapi.Drain) (out nodeapi.Drained,
 			return out, err
 		}
 	} else if !d.Look {
-		if err := n.beginDrain(patient); err != nil {
+		if err := n.beginDrain(limited); err != nil {
 			out.Unsaved = err.Error()
 		}
-		unfinished = n.awaitCommands(patient) // an attach that came just before may yet make a disk
+		unfinished = n.disks.AwaitCommands(limited) // an attach that came just before may yet make a disk
 	}
-	if d.Leave && len(unfinished)+len(n.guests()) == 0 {
+	if d.Leave && len(unfinished)+len(n.disks.Guests()) == 0 {
 		return n.leave(ctx)
 	}
 	for deadline := time.Now().Add(echoTime); ; {
-		guests := n.guests()
+		guests := n.disks.Guests()
 		out.VMs = append([]string{}, slices.Compact(slices.Sorted(slices.Values(slices.Concat(guests, unfinished))))...)
 		out.State = n.drainState(out.VMs)
 		out.Heard = n.origins.Heard(n.drainState(guests))
@@ -111,25 +110,6 @@ func (n *Node) Drain(ctx context.Context, d nodeapi.Drain) (out nodeapi.Drained,
 			return out, context.Cause(ctx)
 		}
 	}
-}
-
-// awaitCommands waits for the commands under way, and names the VMs of those that outlast ctx.
-func (n *Node) awaitCommands(ctx context.Context) (unfinished []string) {
-	earlier := map[string][]chan struct{}{}
-	n.mu.Lock()
-	for name, claims := range n.busy {
-		earlier[name] = slices.Clone(claims)
-	}
-	n.mu.Unlock()
-	awaitClaims(ctx, slices.Concat(slices.Collect(maps.Values(earlier))...))
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	for name, claims := range n.busy {
-		if slices.Contains(earlier[name], claims[0]) {
-			unfinished = append(unfinished, name)
-		}
-	}
-	return unfinished
 }
 
 // beginDrain drains the host at once, since a failed disk is the best reason to. It says why that is not saved when ctx ends.
@@ -218,17 +198,6 @@ func (n *Node) saveDrain() {
 // writeDrain needs n.drain.writing.
 func (n *Node) writeDrain(on bool) error {
 	return n.dir.Reserve.Do(func() error { return records.SetDrained(n.dir.Files, n.path(), on) })
-}
-
-// guests names the VMs whose disks are not kept. One whose record cannot be read counts only while a process may be waiting for it.
-func (n *Node) guests() []string {
-	names := []string{}
-	for _, v := range n.allVMs() {
-		if !v.record.Kept && (!v.unread || len(v.clients.List()) > 0) {
-			names = append(names, v.record.Name)
-		}
-	}
-	return names
 }
 
 func (n *Node) drainState(guests []string) grid.Drain {

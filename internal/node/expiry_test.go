@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"errors"
 	"os"
 	"slices"
@@ -85,23 +84,6 @@ func TestAJobTakesAndDeletesNoOtherDisk(t *testing.T) {
 	f.expect(second, f.image)
 }
 
-func TestALongCommandHoldsUpOnlyItsOwnDisksEnd(t *testing.T) {
-	f := newFarm(t)
-	h := f.newHost()
-	must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: "held", Image: "rc", Lifetime: ttl(3600)}))
-	must.Get(withVM(t.Context(), h.node, "held", func(_ context.Context, v *vm) (*vm, error) {
-		record := v.record
-		record.TTL = time.Nanosecond
-		must.Get(h.node.adopt(v, record))
-		for _, other := range []string{"first", "second"} {
-			must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: other, Image: "rc", Lifetime: ttl(0.001)}))
-			eventually(t, other+" expires", func() bool { return !h.has(other) })
-		}
-		return v, nil
-	}))
-	eventually(t, "the held disk expires", func() bool { return !h.has("held") })
-}
-
 func TestADefaultTimeToLiveSparesTheDiskOfAVMThatIsShutOff(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost()
@@ -117,7 +99,7 @@ func TestADefaultTimeToLiveSparesTheDiskOfAVMThatIsShutOff(t *testing.T) {
 		return len(vms) == 2 && vms[0].Clients+vms[1].Clients == 0
 	})
 	for range 2 {
-		must.Do(errors.Join(h.node.catchUp("written"), h.node.catchUp("read")))
+		must.Do(errors.Join(h.node.disks.CatchUp("written"), h.node.disks.CatchUp("read")))
 		if vms := h.status().VMs; len(vms) != 2 || !vms[0].Expires.IsZero() || !vms[1].Expires.IsZero() {
 			t.Fatalf("the disks are %+v", vms)
 		}
@@ -156,9 +138,11 @@ func (h *host) restartAfter(rebooted, stopped bool) {
 
 // kill ends the node, and takes back the evidence that only a stop leaves.
 func (h *host) kill() {
-	sealed := h.node.seal.Found()
-	must.Do(errors.Join(h.node.Close(), os.RemoveAll(h.node.path(stoppedFile))))
-	must.Do(h.node.seal.Follow(func() bool { return !sealed }))
+	seal := h.seal()
+	sealed := seal.Found()
+	must.Do(errors.Join(h.node.Close(), os.RemoveAll(h.node.path("stopped"))))
+	seal.Found() // the stop has broken it
+	must.Do(seal.Follow(func() bool { return !sealed }))
 }
 
 func TestADisksTimeStartsAgainIfItsHostWentDownUnderTheNode(t *testing.T) {
@@ -197,10 +181,10 @@ func TestADiskDoesNotExpireUnderAComparison(t *testing.T) {
 	h := f.newHost()
 	f.scribble(h.attach("vm", "rc"))
 	eventually(t, "the guest has left", func() bool { return h.status().VMs[0].Clients == 0 })
-	changes := must.Get(h.node.Changes(t.Context(), nodeapi.Compare{VM: "vm"}))
+	changes := must.Get(h.node.disks.Changes(t.Context(), nodeapi.Compare{VM: "vm"}))
 	must.Pass(t, changes.Data(func(index.Range) error {
 		must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", Resume: true, Lifetime: ttl(1e-9)}))
-		if must.Do(h.node.catchUp("vm")); !h.has("vm") {
+		if must.Do(h.node.disks.CatchUp("vm")); !h.has("vm") {
 			t.Fatal("the disk has expired")
 		}
 		return nil

@@ -15,9 +15,13 @@ import (
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/image/publish"
 	"swarmboot/internal/image/store"
+	"swarmboot/internal/node/boot"
+	"swarmboot/internal/node/clients"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/node/records"
 	"swarmboot/internal/origin"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/vfs"
 	"swarmboot/test/loopback"
 	"swarmboot/test/must"
 	"swarmboot/test/poll"
@@ -114,6 +118,19 @@ func (h *host) start() {
 func (h *host) restart() {
 	must.Do(h.node.Close())
 	h.start()
+}
+
+func (h *host) folders() *records.VMs {
+	return records.VMsIn(h.node.dir.Files, h.node.path("vms"))
+}
+
+func (h *host) seal() *clients.Seal {
+	return &clients.Seal{Path: records.LastRun(vfs.OS, h.Data).SealPath(h.node.config.SharedMemory)}
+}
+
+func (h *host) boot(vm string) *boot.Boot {
+	_, b := h.node.disks.Layers(vm)
+	return b
 }
 
 func (h *host) status() nodeapi.Status { return must.Get(h.Status(h.farm.Context())) }

@@ -28,12 +28,12 @@ func (n *Node) openLedger() *catalog.Ledger {
 			first.Known = append(first.Known, k.Image.Record)
 		}
 	}
-	if len(known)+len(n.allVMs()) > 0 {
+	if len(known)+len(n.disks.Names()) > 0 {
 		first.Formerly = n.self.Addr
 	}
 	return catalog.OpenLedger(catalog.LedgerConfig{
 		FS: n.dir.Files, Path: n.path("host.json"), MarkPath: n.path("vms", ".mark"), Place: n.place(), Addr: n.self.Addr, Machine: n.machine(),
-		VMs: n.digests, Drained: func() bool { return n.drain.on.Load() && n.drainState(n.guests()) == grid.Drained },
+		VMs: n.disks.Digests, Drained: func() bool { return n.drain.on.Load() && n.drainState(n.disks.Guests()) == grid.Drained },
 		Ephemeral: n.config.Ephemeral, First: first, Log: n.log,
 	})
 }
@@ -84,12 +84,4 @@ func networkCards(net fs.FS) []string {
 		return virtual
 	}
 	return cards
-}
-
-// digests lists what every disk stands on, kept and refused ones too.
-func (n *Node) digests() (digests []piece.Name) {
-	for _, v := range n.allVMs() {
-		digests = append(digests, v.record.Digests()...)
-	}
-	return digests
 }

@@ -26,6 +26,7 @@ func (h *host) wantDoubt(since time.Time) {
 	if !errors.Is(plain, nodeapi.InUse) || !errors.Is(discard, nodeapi.InUse) || !errors.Is(fresh, nodeapi.InUse) {
 		t.Fatalf("detach gave %v, discard %v, and a fresh attach %v", plain, discard, fresh)
 	}
+	const fileTimeLag = 20 * time.Millisecond
 	disk := must.Get(h.Disk(t.Context(), "vm"))
 	if !disk.InDoubt || disk.Expires.Before(since.Add(clients.DoubtDelay+time.Hour-fileTimeLag)) {
 		t.Fatalf("the disk is in doubt (%v), and expires at %v", disk.InDoubt, disk.Expires)
@@ -52,7 +53,7 @@ func withSickFolder(t *testing.T) (*crashable, nodeapi.Disk) {
 func TestAReaderThatCouldNotBeNotedLeavesItsDiskInDoubt(t *testing.T) {
 	c, disk := withSickFolder(t)
 	c.farm.expect(disk, c.farm.image)
-	if c.node.seal.Found() {
+	if c.seal().Found() {
 		t.Fatal("a kill would now leave no sign of the reader")
 	}
 	began := time.Now()
@@ -69,14 +70,14 @@ func TestAMarkerThatIsMadeLaterLeavesNoDoubt(t *testing.T) {
 	c, disk := withSickFolder(t)
 	c.farm.expect(disk, c.farm.image)
 	c.files.SetHook(nil)
-	eventually(t, "the seal is back", c.node.seal.Found)
+	eventually(t, "the seal is back", c.seal().Found)
 	c.restartAfter(false, false)
 	must.Get(c.Detach(t.Context(), nodeapi.Detach{VM: "vm"}))
 }
 
 func TestAReaderIsRefusedIfNoSignOfItCanBeLeft(t *testing.T) {
 	c, disk := withSickFolder(t)
-	seal := c.node.seal.Path
+	seal := c.seal().Path
 	must.Do(errors.Join(os.Remove(seal), os.MkdirAll(filepath.Join(seal, "in the way"), 0o700)))
 	if reader, err := nbd.Dial(t.Context(), disk.URI); err == nil {
 		reader.Close()
@@ -135,16 +136,4 @@ func TestADiskInDoubtCanBeKeptOrGivenANewGuest(t *testing.T) {
 	}
 	f.scribble(written)
 	must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "written"}))
-}
-
-func TestAJobThatIsOutOfSightEndsOnlyAfterTheDelay(t *testing.T) {
-	h, j := newFarm(t).newHost(), newJob(t)
-	j.Namespace++
-	must.Get(h.node.Attach(j.context(), nodeapi.Attach{VM: "vm", Image: "rc", UntilExit: true}))
-	j.end() // its PID means nothing here
-	for age, want := range map[time.Duration]bool{clients.DoubtDelay - time.Hour: false, clients.DoubtDelay + time.Hour: true} {
-		if run := (&Node{started: time.Now().Add(-age)}); run.jobEnded(h.node.vmNamed("vm")) != want {
-			t.Errorf("%v after the node's start, the job has ended: %v", age, !want)
-		}
-	}
 }

@@ -15,20 +15,17 @@ func (n *Node) untilLastWord() context.Context {
 	n.tasks.Go(func() {
 		defer hangUp()
 		<-n.ctx.Done()
-		patient, cancel := context.WithTimeout(ctx, n.config.LastWord)
+		limited, cancel := context.WithTimeout(ctx, n.config.LastWord)
 		defer cancel()
-		unfinished := n.awaitCommands(patient) // no new one can begin
+		unfinished := n.disks.AwaitCommands(limited) // no new one can begin
 		// With no origin it stays, and so keeps the images that it may attach without one.
-		if n.config.Ephemeral > 0 && len(unfinished)+len(n.allVMs()) == 0 && len(n.origins.CheckedIn()) > 0 {
+		if n.config.Ephemeral > 0 && len(unfinished)+len(n.disks.Names()) == 0 && len(n.origins.CheckedIn()) > 0 {
 			n.leaveUntilRestart(ctx)
 			return
 		}
-		n.mu.Lock()
-		changed := n.vmsChanged
-		n.mu.Unlock()
-		if time.Since(changed) < unreportedFor && len(n.origins.CheckedIn()) > 0 {
+		if time.Since(n.disks.LastChange()) < unreportedFor && len(n.origins.CheckedIn()) > 0 {
 			n.origins.ReportNow()
-			<-patient.Done() // origins do not acknowledge reports
+			<-limited.Done() // origins do not acknowledge reports
 		}
 	})
 	return ctx

@@ -24,10 +24,7 @@ func (n *Node) leave(ctx context.Context) (out nodeapi.Drained, _ error) {
 		return out, retry.Later(errDrainUnwritten)
 	}
 	defer n.drain.writing.Unlock()
-	var disks []string
-	for _, v := range n.allVMs() {
-		disks = append(disks, v.record.Name)
-	}
+	disks := n.disks.Names()
 	switch unsaved := n.drain.whyUnsaved(); {
 	case !n.drain.on.Load():
 		return out, errors.New("the host was put back into service meanwhile")

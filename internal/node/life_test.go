@@ -139,7 +139,7 @@ func (r *trial) command(actor int) move {
 	}
 	if kind == 16 {
 		s := nodeapi.Start{VM: "vm"}
-		return move{named(s), func() error { _, err := r.node.Start(ctx, s); return err }, func(m model) (model, nodeapi.Code) { return m.start(actor) }}
+		return move{named(s), func() error { _, err := r.node.disks.Start(ctx, s); return err }, func(m model) (model, nodeapi.Code) { return m.start(actor) }}
 	}
 	if kind < 8 {
 		a := nodeapi.Attach{VM: "vm", Image: "rc", Resume: kind < 5, Fresh: kind == 5, UntilExit: !r.oneIn(3), Lifetime: r.lifetime()}
@@ -148,7 +148,7 @@ func (r *trial) command(actor int) move {
 			a.Disks = dataAndScratch[:[]int{0, 1, 2, 2, 2, 2}[r.random.IntN(6)]]
 		}
 		return move{named(a), func() error {
-			disk, err := r.node.Attach(ctx, a)
+			disk, err := r.node.disks.Attach(ctx, a)
 			if err == nil {
 				r.ids[actor] = disk.ID
 			}
@@ -167,7 +167,7 @@ func (r *trial) command(actor int) move {
 	case 11, 12, 13, 14:
 		d.Force, d.Outcome = false, []nodeapi.Outcome{nodeapi.JobPassed, nodeapi.JobFailed, nodeapi.JobNotStarted}[r.random.IntN(3)]
 	}
-	return move{named(d), func() error { _, err := r.node.Detach(ctx, d); return err },
+	return move{named(d), func() error { _, err := r.node.disks.Detach(ctx, d); return err },
 		func(m model) (model, nodeapi.Code) { return m.detach(actor, d) }}
 }
 
@@ -237,7 +237,7 @@ func (r *trial) mislayRecord() {
 	r.start()
 	for _, d := range []nodeapi.Detach{{}, {Force: true}, {Keep: true}, {Outcome: nodeapi.JobPassed}, {ID: "none", Discard: true}} {
 		d.VM = "vm"
-		if _, err := r.node.Detach(r.jobs[0].context(), d); !errors.Is(err, nodeapi.Damaged) {
+		if _, err := r.node.disks.Detach(r.jobs[0].context(), d); !errors.Is(err, nodeapi.Damaged) {
 			r.farm.Errorf("without a record, %+v gave %v", d, err)
 		}
 	}
@@ -256,23 +256,26 @@ func (r *trial) visit(disk nodeapi.NamedDisk, do func(*nbd.Client) error) {
 	client := must.Get(nbd.Dial(r.farm.Context(), disk.URI))
 	must.Do(errors.Join(do(client), client.Close()))
 	eventually(r.farm.T, "the visitor has gone", func() bool {
-		disks := must.Get(r.node.Disks(r.farm.Context()))
+		disks := must.Get(r.node.disks.Disks(r.farm.Context()))
 		return len(disks) == 0 || disks[0].Clients == 0
 	})
 }
 
 // look first lets the node catch up. It reads the disk from within, so as not to count as a client.
 func (r *trial) look() (disk nodeapi.Disk, seen view) {
-	must.Do(errors.Join(r.node.catchUp("vm"), r.node.catchUp("vm"))) // a disk that is kept again may then expire
-	vms := r.node.allVMs()
+	must.Do(errors.Join(r.node.disks.CatchUp("vm"), r.node.disks.CatchUp("vm"))) // a disk that is kept again may then expire
+	vms := must.Get(r.node.disks.Disks(r.farm.Context()))
 	if len(vms) == 0 {
 		if left := r.node.entries("vms"); len(left) != 1 || left[0] != ".mark" {
 			r.farm.Fatalf("a deleted disk left %v", left)
 		}
 		return disk, view{job: -1}
 	}
-	must.Do(vms[0].refused)
-	disk = r.node.describe(vms[0])
+	disk = vms[0]
+	written, _ := r.node.disks.Layers("vm")
+	if disk.Refused != "" || written == nil {
+		r.farm.Fatalf("the disk is not served: %s", disk.Refused)
+	}
 	seen = view{phase: attached, ttl: time.Duration(disk.TTLSeconds * 1e9), client: disk.Clients > 0}
 	seen.job = slices.IndexFunc(r.jobs[:], func(j job) bool { return j.PID == disk.Job })
 	seen.further = len(disk.Disks)
@@ -286,8 +289,8 @@ func (r *trial) look() (disk nodeapi.Disk, seen view) {
 	}
 	for slot, one := range disk.All() {
 		must.Get(os.Stat(one.Socket))
-		if must.Get(vms[0].disk.Changed(slots.Start(slot), 1)) {
-			must.Do(vms[0].disk.ReadAt(r.farm.Context(), seen.content[slot:][:1], slots.Start(slot)))
+		if must.Get(written.Changed(slots.Start(slot), 1)) {
+			must.Do(written.ReadAt(r.farm.Context(), seen.content[slot:][:1], slots.Start(slot)))
 		}
 	}
 	if disk.Written != (seen.content != contents{}) {

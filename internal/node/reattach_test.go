@@ -109,9 +109,9 @@ func TestTheLastSectorOfAnOddImageIsWhole(t *testing.T) {
 	f.publish("odd", "", f.image[:size])
 	h := f.newHost()
 	made, stored := h.attach("made", "odd"), h.attach("stored", "odd")
-	record := must.Get(h.node.folders.Load(stored.VM))
+	record := must.Get(h.folders().Load(stored.VM))
 	record.Size = size // as the first release stored it
-	must.Do(h.node.folders.Update(record))
+	must.Do(h.folders().Update(record))
 	want := append(bytes.Clone(f.image[:size]), make([]byte, whole-size)...)
 	f.expect(made, want)
 	h.restart()

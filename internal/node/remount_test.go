@@ -11,7 +11,7 @@ import (
 func TestAGuestThatOutlivesItsFileSystemDoesNotGetTheDiskBack(t *testing.T) {
 	f := newFarm(t)
 	c := f.newCrashable()
-	disk := must.Get(c.node.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc"}))
+	disk := must.Get(c.node.disks.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc"}))
 	guest := must.Get(nbd.Dial(t.Context(), disk.URI))
 	defer guest.Close()
 	must.Pass(t, guest.WriteAt(make([]byte, 1<<16), 0))

@@ -5,29 +5,30 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"time"
 
 	"swarmboot/internal/node/datadir"
+	"swarmboot/internal/node/disks"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs"
 )
 
 // serveControl takes commands, and does those that time and the end of a job imply.
-func (n *Node) serveControl(last lastRun) error {
-	n.openPassed()
+func (n *Node) serveControl() error {
 	listener, err := datadir.ListenRenewably(nodeapi.Socket(n.config.Data), n.listenForCommands)
 	if vfs.NoRoom(err) { // the guests whose sockets systemd has kept need none
 		n.log.Error("no command can reach the node until its disk has room", "err", err)
 	} else if err != nil {
 		return err
 	}
-	n.beginRun(last)
+	n.disks.BeginRun()
 	n.tasks.Go(func() {
-		for retry.Sleep(n.ctx, sweepEvery) {
+		for retry.Sleep(n.ctx, time.Second) {
 			_ = listener.Renew() // it is tried again
 		}
 	})
-	server, done := nodeapi.NewServer(n.api(), n.log), make(chan struct{})
+	server, done := nodeapi.NewServer(n.API(), n.log), make(chan struct{})
 	go func() {
 		defer close(done)
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
@@ -40,7 +41,7 @@ func (n *Node) serveControl(last lastRun) error {
 		_ = os.Remove(nodeapi.Socket(n.config.Data)) // a leftover is replaced by the next run
 		return err
 	})
-	n.tasks.Go(n.sweep)
+	n.tasks.Go(n.disks.Sweep)
 	return nil
 }
 
@@ -55,4 +56,15 @@ func (n *Node) listenForCommands() (net.Listener, error) {
 		return nil, errors.Join(err, listener.Close())
 	}
 	return listener, nil
+}
+
+// API returns what the control socket serves.
+func (n *Node) API() nodeapi.Node {
+	if !n.isHost() {
+		return disksOnly{n.disks}
+	}
+	return struct {
+		*Node
+		*disks.Table
+	}{n, n.disks}
 }

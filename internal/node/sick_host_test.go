@@ -16,7 +16,6 @@ import (
 
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/node/datadir"
-	"swarmboot/internal/node/memory"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/platform/keys"
@@ -111,20 +110,6 @@ func TestADeletedControlSocketComesBack(t *testing.T) {
 	eventually(t, "the node takes commands", func() bool { _, err := h.Status(t.Context()); return err == nil })
 }
 
-func TestTheLastPlaceOnAHostGoesToOneVM(t *testing.T) {
-	n := &Node{config: Config{Memory: 64 << 30}, vms: map[string]*vm{}, arriving: map[string]int{}}
-	for i := range memory.MostDisks - 1 {
-		n.vms[fmt.Sprint(i)] = &vm{}
-	}
-	release := must.Get(n.holdPlace("first", 1))
-	must.Get(n.holdPlace("0", 1)) // a replacement has its place
-	if _, err := n.holdPlace("second", 1); !retry.Worthwhile(err) {
-		t.Errorf("got %v", err)
-	}
-	release()
-	must.Get(n.holdPlace("second", 1))
-}
-
 func TestTheControlSocketHasItsGroupBeforeItHasItsName(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost(func(c *Config) { c.Controllers = &nodeapi.Owner{UID: -1, GID: os.Getgid()} })
@@ -147,7 +132,7 @@ func TestAJobThatPassesWhileItsNodeIsAwayHasPassed(t *testing.T) {
 	h := f.newHost()
 	j := newJob(t)
 	attach := func(vm string) string {
-		return must.Get(h.node.Attach(j.context(), nodeapi.Attach{VM: vm, Image: "rc", UntilExit: true, KeepOnFailure: true})).ID
+		return must.Get(h.node.disks.Attach(j.context(), nodeapi.Attach{VM: vm, Image: "rc", UntilExit: true, KeepOnFailure: true})).ID
 	}
 	passed, forged, _ := attach("passed"), attach("forged"), attach("silent")
 	must.Do(errors.Join(h.node.Close(), h.NotePassed(passed), h.NotePassed(forged)))
@@ -156,7 +141,7 @@ func TestAJobThatPassesWhileItsNodeIsAwayHasPassed(t *testing.T) {
 	}
 	j.end()
 	h.start()
-	must.Do(errors.Join(h.node.catchUp("passed"), h.node.catchUp("forged"), h.node.catchUp("silent")))
+	must.Do(errors.Join(h.node.disks.CatchUp("passed"), h.node.disks.CatchUp("forged"), h.node.disks.CatchUp("silent")))
 	if h.has("passed") || !h.has("forged") || !h.has("silent") {
 		t.Errorf("the disks left are %+v", h.status().VMs)
 	}
@@ -171,7 +156,7 @@ func TestAResumedDiskStartsWithoutTrouble(t *testing.T) {
 	h := f.newHost()
 	disk := must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", OverlayLimit: 1 << 20}))
 	for range 2 {
-		h.node.vmNamed("vm").boot.Meter.AddRead(0, time.Minute, syscall.EIO)
+		h.boot("vm").Meter.AddRead(0, time.Minute, syscall.EIO)
 		if f.write(disk, f.image, 0) == nil || len(h.status().VMs[0].Trouble) != 3 {
 			t.Fatalf("the trouble is %v", h.status().VMs[0].Trouble)
 		}
@@ -252,12 +237,12 @@ func TestADiskThatIsBeingDeletedIsNotCalledRefused(t *testing.T) {
 	var during []bool
 	c.files.SetHook(func(op crashfs.Op) error {
 		if op.Kind == crashfs.Rename && strings.Contains(op.Path, "/vms/") && !strings.Contains(op.Path, "/vms/vm/") {
-			disk := must.Get(c.node.Disk(t.Context(), "vm"))
+			disk := must.Get(c.node.disks.Disk(t.Context(), "vm"))
 			during = append(during, disk.Refused != "" || disk.Activity.Refused)
 		}
 		return nil
 	})
-	must.Get(c.node.Detach(t.Context(), nodeapi.Detach{VM: "vm"}))
+	must.Get(c.node.disks.Detach(t.Context(), nodeapi.Detach{VM: "vm"}))
 	c.files.SetHook(nil)
 	if fmt.Sprint(during) != "[false]" {
 		t.Errorf("on its way out, the disk was refused: %v", during)

@@ -10,6 +10,7 @@ import (
 
 	"swarmboot/internal/node/boot"
 	"swarmboot/internal/node/datadir"
+	"swarmboot/internal/node/disks"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/prefetch"
 	"swarmboot/internal/platform/keys"
@@ -123,16 +124,8 @@ func (n *Node) readDirectly() error {
 	return nil
 }
 
-// api returns what the control socket serves.
-func (n *Node) api() nodeapi.Node {
-	if n.isHost() {
-		return n
-	}
-	return disksOnly{n}
-}
-
 // disksOnly refuses the commands that concern a host's part in the farm.
-type disksOnly struct{ *Node }
+type disksOnly struct{ *disks.Table }
 
 var errNoHost = nodeapi.BadRequest.Errorf("this folder belongs to a `run --standalone`, which is no host of the farm")
 

@@ -13,13 +13,13 @@ func TestAJobThatLostItsDiskCanNeitherEndNorReachIt(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost()
 	a, b := newJob(t), newJob(t)
-	first := must.Get(h.node.Attach(a.context(), nodeapi.Attach{VM: "vm", Image: "rc", UntilExit: true}))
+	first := must.Get(h.node.disks.Attach(a.context(), nodeapi.Attach{VM: "vm", Image: "rc", UntilExit: true}))
 	must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true}))
-	second := must.Get(h.node.Attach(b.context(), nodeapi.Attach{VM: "vm", Image: "rc", UntilExit: true, Resume: true}))
+	second := must.Get(h.node.disks.Attach(b.context(), nodeapi.Attach{VM: "vm", Image: "rc", UntilExit: true, Resume: true}))
 	want := f.scribble(second)
 	for _, late := range []nodeapi.Detach{{ID: first.ID, Force: true}, {ID: first.ID, Force: true, Discard: true}, {Outcome: nodeapi.JobPassed}} {
 		late.VM = "vm"
-		must.Get(h.node.Detach(a.context(), late))
+		must.Get(h.node.disks.Detach(a.context(), late))
 	}
 	a.end()
 	h.restart()
@@ -27,7 +27,7 @@ func TestAJobThatLostItsDiskCanNeitherEndNorReachIt(t *testing.T) {
 	if _, err := nbd.Dial(t.Context(), first.URI); err == nil {
 		t.Error("the first job's guest could reconnect to the second job's disk")
 	}
-	f.expect(*must.Get(h.node.Detach(b.context(), nodeapi.Detach{VM: "vm", Outcome: nodeapi.JobPassed})).Kept, want)
+	f.expect(*must.Get(h.node.disks.Detach(b.context(), nodeapi.Detach{VM: "vm", Outcome: nodeapi.JobPassed})).Kept, want)
 }
 
 func TestAGuestThatWasCutOffCannotReachTheResumedDisk(t *testing.T) {
@@ -55,7 +55,7 @@ func TestAResumedDiskThatNoProcessHasUsedIsKeptAgain(t *testing.T) {
 		"a detach":                 detach,
 		"a retry and a detach":     func() { resume(ttl(60)); detach() },
 		"a restart and a detach":   func() { h.restart(); detach() },
-		"the end of a retry's ttl": func() { resume(ttl(1e-9)); must.Do(h.node.catchUp("vm")) },
+		"the end of a retry's ttl": func() { resume(ttl(1e-9)); must.Do(h.node.disks.CatchUp("vm")) },
 		"a retry by a job that passes": func() {
 			must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", Resume: true, UntilExit: true}))
 			must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Outcome: nodeapi.JobPassed}))
@@ -80,7 +80,7 @@ func TestAJobsDiskEndsAlthoughItsRecordCannotBeSaved(t *testing.T) {
 	h := f.newHost()
 	j := newJob(t)
 	for vm, seconds := range map[string]float64{"brief": 0.001, "lasting": 0} {
-		must.Get(h.node.Attach(j.context(), nodeapi.Attach{VM: vm, Image: "rc", UntilExit: true, KeepOnFailure: true, Lifetime: ttl(seconds)}))
+		must.Get(h.node.disks.Attach(j.context(), nodeapi.Attach{VM: vm, Image: "rc", UntilExit: true, KeepOnFailure: true, Lifetime: ttl(seconds)}))
 		must.Do(os.Mkdir(h.node.path("vms", vm, "vm.json.partial"), 0o700))
 	}
 	want := f.scribble(h.status().VMs[1])

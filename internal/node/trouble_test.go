@@ -31,7 +31,7 @@ func TestAStallIsReportedWhileItLastsAndAfterwards(t *testing.T) {
 	defer client.Close()
 	ended, mended := make(chan error), make(chan struct{})
 	go func() { ended <- client.ReadAt(make([]byte, len(f.image)), 0) }()
-	go func() { ended <- h.node.allVMs()[2].boot.Meter.Write(func() error { <-mended; return nil }) }()
+	go func() { ended <- h.boot("writing").Meter.Write(func() error { <-mended; return nil }) }()
 	eventually(t, "both stalls show", func() bool { return stalled(reading) && stalled(writing) })
 
 	close(mended)

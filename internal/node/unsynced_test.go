@@ -74,7 +74,7 @@ func TestOnlyADiskThatCannotOutliveItsJobGoesUnsynced(t *testing.T) {
 		{nodeapi.Attach{UntilExit: true, Resume: true, Lifetime: ttl(60)}, false},
 	} {
 		step.VM, step.Image = "vm", "rc"
-		disk := must.Get(c.node.Attach(j.context(), step.Attach))
+		disk := must.Get(c.node.disks.Attach(j.context(), step.Attach))
 		before := syncs.Load()
 		if c.flush(disk, f.image, byte(i)); (syncs.Load() > before) != step.synced {
 			t.Errorf("after %+v, a flush made %d syncs", step, syncs.Load()-before)
@@ -85,7 +85,7 @@ func TestOnlyADiskThatCannotOutliveItsJobGoesUnsynced(t *testing.T) {
 func TestAPowerLossLeavesAJobsDiskWholeOrUnserved(t *testing.T) {
 	f := newFarm(t)
 	c, j := f.newCrashable(), newJob(t)
-	disk := must.Get(c.node.Attach(j.context(), nodeapi.Attach{VM: "vm", Image: "rc", UntilExit: true}))
+	disk := must.Get(c.node.disks.Attach(j.context(), nodeapi.Attach{VM: "vm", Image: "rc", UntilExit: true}))
 	want := c.flush(disk, f.image, 1)
 	c.restartOn(c.files.Kill(), nil)
 	f.expect(disk, want)
@@ -111,7 +111,7 @@ func TestAPowerLossLeavesAJobsDiskWholeOrUnserved(t *testing.T) {
 	outcomes := map[string]int{}
 	for i, wreck := range slices.Concat(during, after) {
 		c.restartOn(wreck, new([]string{"an earlier boot", ""}[i%2])) // the second leaves in doubt whether the job lives
-		must.Do(c.node.catchUp("vm"))
+		must.Do(c.node.disks.CatchUp("vm"))
 		switch disk := must.Get(c.Disk(t.Context(), "vm")); {
 		case disk != nil && disk.URI != "":
 			f.expect(*disk, want)
@@ -134,7 +134,7 @@ func TestAPowerLossLeavesAJobsDiskWholeOrUnserved(t *testing.T) {
 func TestAJobsDiskIsRefusedOnceItsFileSystemWasLostUnderIt(t *testing.T) {
 	f := newFarm(t)
 	c, j := f.newCrashable(), newJob(t)
-	c.flush(must.Get(c.node.Attach(j.context(), nodeapi.Attach{VM: "vm", Image: "rc", UntilExit: true})), f.image, 1)
+	c.flush(must.Get(c.node.disks.Attach(j.context(), nodeapi.Attach{VM: "vm", Image: "rc", UntilExit: true})), f.image, 1)
 	files := c.files.Kill()
 	for range 10 {
 		c.restartOn(files.Crash(), nil) // the host and the job live on
@@ -147,7 +147,7 @@ func TestAJobsDiskIsRefusedOnceItsFileSystemWasLostUnderIt(t *testing.T) {
 func TestADiskThatCannotBeSyncedIsNotKept(t *testing.T) {
 	f := newFarm(t)
 	c, j := f.newCrashable(), newJob(t)
-	c.flush(must.Get(c.node.Attach(j.context(), nodeapi.Attach{VM: "vm", Image: "rc", UntilExit: true})), f.image, 1)
+	c.flush(must.Get(c.node.disks.Attach(j.context(), nodeapi.Attach{VM: "vm", Image: "rc", UntilExit: true})), f.image, 1)
 	var failed atomic.Bool
 	c.files.SetHook(func(op crashfs.Op) error {
 		if op.Kind == crashfs.Sync && strings.HasSuffix(op.Path, ".log") && !failed.Swap(true) {
@@ -159,5 +159,5 @@ func TestADiskThatCannotBeSyncedIsNotKept(t *testing.T) {
 		_, err := c.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true})
 		wantError(t, err, "could not be synced")
 	}
-	must.Get(c.node.Detach(j.context(), nodeapi.Detach{VM: "vm", Outcome: nodeapi.JobPassed}))
+	must.Get(c.node.disks.Detach(j.context(), nodeapi.Detach{VM: "vm", Outcome: nodeapi.JobPassed}))
 }

@@ -124,7 +124,7 @@ func TestAGuestThatStartsLongAfterARestartBoots(t *testing.T) {
 	disk := h.attach("vm", "rc")
 	h.restart()
 	time.Sleep(boot.LongQuiets * quiet)
-	h.node.vmNamed("vm").boot.Advance(false)
+	h.boot("vm").Advance(false)
 	f.expect(disk, f.image[:4096])
 	h.awaitVM("the boot is timed", booted)
 }
@@ -136,18 +136,18 @@ func TestPiecesThatAreReadAgainAfterARestartAreNotNew(t *testing.T) {
 	disk := h.attach("vm", "large")
 	f.readMiBs(disk, 0, 8)
 	eventually(t, "the boot is saved", func() bool { // slow reads may have made an earlier lull
-		now := h.node.vmNamed("vm").boot.Advance(false)
-		return now.Took > 0 && now.Phase != records.Reading && h.node.folders.LoadBoot("vm", "").Boot == now
+		now := h.boot("vm").Advance(false)
+		return now.Took > 0 && now.Phase != records.Reading && h.folders().LoadBoot("vm", "").Boot == now
 	})
-	first := h.node.folders.LoadBoot("vm", "").Took
+	first := h.folders().LoadBoot("vm", "").Took
 	h.restart()
 	f.readMiBs(disk, 0, 8)
-	h.node.vmNamed("vm").boot.Advance(false)
+	h.boot("vm").Advance(false)
 	if again := h.status().VMs[0].Activity; again.Booting || again.Boot != first {
 		t.Errorf("a boot of %v has become %+v", first, again)
 	}
 	f.readMiBs(disk, 20, 28)
-	h.node.vmNamed("vm").boot.Advance(false)
+	h.boot("vm").Advance(false)
 	if more := h.status().VMs[0].Activity; more.Boot <= first {
 		t.Errorf("new pieces leave the boot at %v", more.Boot)
 	}

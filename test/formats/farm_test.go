@@ -153,7 +153,7 @@ func TestEveryEarlierVersionsStoreFoundsALogAndOpensAgain(t *testing.T) {
 				}
 				must.Do(os.RemoveAll(filepath.Join(dir, "node"))) // so that every piece comes from a store
 				n := startNode(t, dir, f.Origins()...)
-				expect(t, must.Get(n.Attach(ctx, nodeapi.Attach{VM: "vm", Image: "upgraded"})), dir, "image.sha256")
+				expect(t, must.Get(n.API().Attach(ctx, nodeapi.Attach{VM: "vm", Image: "upgraded"})), dir, "image.sha256")
 				must.Do(n.Close())
 				f.stop()
 				f.wantSoundStores()

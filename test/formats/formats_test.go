@@ -97,7 +97,7 @@ func TestEveryEarlierVersionsFilesOpen(t *testing.T) {
 			defer stop()
 			must.Get(n.Drain(t.Context(), nodeapi.Drain{Undo: true}))
 			for vm, file := range map[string]string{"written": "written.sha256", "fresh": "image.sha256"} {
-				expect(t, must.Get(n.Attach(t.Context(), nodeapi.Attach{VM: vm, Image: "rc", Resume: vm == "written"})), dir, file)
+				expect(t, must.Get(n.API().Attach(t.Context(), nodeapi.Attach{VM: vm, Image: "rc", Resume: vm == "written"})), dir, file)
 			}
 			if _, err := operator.Resolve(t.Context(), catalog.Ref{Name: "old"}); !errors.Is(err, originapi.ErrRemoved) {
 				t.Errorf("the removed name gave %v", err)

@@ -32,7 +32,7 @@ func TestAReleasesHostServesItsDisksFromItsCacheAlone(t *testing.T) {
 		defer silent.Close()
 		n := startNode(t, dir, silent.Addr().String())
 		defer func() { must.Do(n.Close()) }()
-		disk := func(vm string) nodeapi.Disk { return *must.Get(n.Disk(t.Context(), vm)) }
+		disk := func(vm string) nodeapi.Disk { return *must.Get(n.API().Disk(t.Context(), vm)) }
 
 		poll.Wait{Limit: time.Minute, Every: 10 * time.Millisecond}.Until(t, "the dead job's disk is kept", func() bool { return disk("job").Kept })
 		for _, vm := range []string{"written", "kept", "job"} {
@@ -58,7 +58,7 @@ func TestAReleasesCommitsAndTagMovesAreKept(t *testing.T) {
 		must.Do(os.RemoveAll(filepath.Join(dir, "node")))
 		n, operator, stop := start(t, dir)
 		defer stop()
-		expect(t, must.Get(n.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "committed"})), dir, "written.sha256")
+		expect(t, must.Get(n.API().Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "committed"})), dir, "written.sha256")
 		var images []string
 		for _, move := range must.Get(operator.List(t.Context())).Tags["latest"] {
 			images = append(images, move.Image)

@@ -1,7 +1,7 @@
 #!/bin/bash
 # The count of reads that took over 2 s is wrong after a pause of the node. Eight reads that wait for nearly all of a pause of 4 s count as one,
 # and so do eight that wait for its last 0.3 s. Cause: neither a Unix stream socket nor a virtqueue says when a request came, so timeInQueue
-# (internal/node/meter.go) charges a disk's first read with the whole pause.
+# (internal/node/boot/meter.go) charges a disk's first read with the whole pause.
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the trigger out.
 exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/farm.py" <<'PY'
 import sys; exec(open(sys.argv[2]).read())

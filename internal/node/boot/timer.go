@@ -8,7 +8,7 @@ import (
 
 const (
 	defaultQuiet = 5 * time.Second
-	// A lull of LongQuiets times the quiet ends a boot for good.
+	// LongQuiets is how many times Host.Quiet a lull must last to end a boot for good.
 	LongQuiets = 12
 	// After a shorter one, the boot goes on if the guest adds one in resumeShare to the pieces that it has read.
 	resumeShare = 10

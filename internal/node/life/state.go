@@ -1,6 +1,6 @@
 // Package life decides who holds a disk, and what ends it. Every request and event is turned into a Step here,
-// and the node only carries that out. A disk is deleted only on evidence that its life is over, never for want of any.
-// docs/hosts.md has the same rules as a table.
+// and package disks carries that out. A disk is deleted only on evidence that its life is over, never for want of any.
+// That package's documentation has the states and their changes.
 package life
 
 import (

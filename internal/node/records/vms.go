@@ -119,8 +119,11 @@ func OpenVMs(disk vfs.FS, dir string) (*VMs, []string, error) {
 			names = append(names, name)
 		}
 	}
-	return &VMs{disk: disk, dir: dir}, names, nil
+	return VMsIn(disk, dir), names, nil
 }
+
+// VMsIn returns the VMs of a folder that OpenVMs has already put in order. It touches no file.
+func VMsIn(disk vfs.FS, dir string) *VMs { return &VMs{disk: disk, dir: dir} }
 
 // Overlay is the folder of a VM's overlay.
 func (s *VMs) Overlay(name string) string { return filepath.Join(s.dir, name, "overlay") }

@@ -1,4 +1,4 @@
-package node
+package disks
 
 import (
 	"cmp"
@@ -6,50 +6,58 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"path/filepath"
 	"slices"
 
 	"swarmboot/internal/disk/device"
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/disk/vhostuser"
 	"swarmboot/internal/node/datadir"
+	"swarmboot/internal/node/life"
+	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
 )
 
+// CheckDataPath refuses a data folder whose path is too long for the disks' sockets.
+func CheckDataPath(data string) error {
+	return nodeapi.CheckSocketPath(filepath.Join(data, datadir.SocketFolder, life.NewName()+".sock"))
+}
+
 // socket is a disk's path for NBD, which no other disk ever has: a QEMU that outlived its disk keeps reconnecting, and
 // would write to whatever it found. A kept disk has another, since QEMU spins on a disk that has become read-only.
-func (n *Node) socket(record records.VM, slot int) string {
-	return n.socketPath(record, slot, ".sock", ".kept")
+func (t *Table) socket(record records.VM, slot int) string {
+	return t.socketPath(record, slot, ".sock", ".kept")
 }
 
 // vhostUserSocket is like socket.
-func (n *Node) vhostUserSocket(record records.VM, slot int) string {
-	return n.socketPath(record, slot, ".vblk", ".vkpt")
+func (t *Table) vhostUserSocket(record records.VM, slot int) string {
+	return t.socketPath(record, slot, ".vblk", ".vkpt")
 }
 
 // socketPath puts a further disk's slot in the last two letters. All paths are equally long, so a data folder that fits one fits all.
-func (n *Node) socketPath(record records.VM, slot int, suffix, keptSuffix string) string {
+func (t *Table) socketPath(record records.VM, slot int, suffix, keptSuffix string) string {
 	if record.Kept {
 		suffix = keptSuffix
 	}
 	if slot > 0 {
 		suffix = fmt.Sprintf("%.3s%02d", suffix, slot)
 	}
-	return n.path(datadir.SocketFolder, record.Socket+suffix)
+	return t.dir.Path(datadir.SocketFolder, record.Socket+suffix)
 }
 
 // sockets are a VM's listeners: for each slot that of NBD, and then that of vhost-user. A refused VM has none.
 type sockets []*datadir.Listener
 
-func (n *Node) listen(record records.VM) (s sockets, err error) {
+func (t *Table) listen(record records.VM) (s sockets, err error) {
 	open := func(path string) (*datadir.Listener, error) {
 		return datadir.ListenRenewably(path, func() (net.Listener, error) {
-			return n.config.Sockets.Listen(path, func() (net.Listener, error) {
-				return n.dir.Listen(path, cmp.Or(record.Owner, n.config.Controllers))
+			return t.config.Sockets.Listen(path, func() (net.Listener, error) {
+				return t.dir.Listen(path, cmp.Or(record.Owner, t.config.Controllers))
 			})
 		})
 	}
 	for slot := range record.All() {
-		for _, path := range []string{n.socket(record, slot), n.vhostUserSocket(record, slot)} {
+		for _, path := range []string{t.socket(record, slot), t.vhostUserSocket(record, slot)} {
 			listener, err := open(path)
 			if err != nil {
 				s.Close()

@@ -1,4 +1,4 @@
-package node
+package disks
 
 import (
 	"errors"
@@ -15,35 +15,35 @@ func (v *vm) mayRecover() bool {
 }
 
 // mend tries again to serve a refused disk. It needs the VM's claim.
-func (n *Node) mend(v *vm) *vm {
+func (t *Table) mend(v *vm) *vm {
 	if v == nil || v.refused == nil {
 		return v
 	}
 	v.clients.Close()
 	var again *vm
 	if v.unsaved {
-		again = n.restore(n.open(v.record))
+		again = t.restore(t.open(v.record))
 		again.unsaved = true
 	} else {
-		again = n.restore(n.load(v.record.Name))
+		again = t.restore(t.load(v.record.Name))
 	}
 	if again.unread && !v.unread { // what is known of its life still holds
 		again.record, again.unread = v.record, false
 	}
 	if again.refused == nil {
-		n.log.Info("a refused disk is served again", "vm", v.record.Name)
+		t.log.Info("a refused disk is served again", "vm", v.record.Name)
 	}
-	n.setVM(v.record.Name, again)
+	t.setVM(v.record.Name, again)
 	return again
 }
 
 // saveAgain tries to save a record that fallBack could not. It needs the VM's claim.
-func (n *Node) saveAgain(v *vm) *vm {
-	if v == nil || !v.unsaved || n.save(v.record) != nil { // the first failure was logged
+func (t *Table) saveAgain(v *vm) *vm {
+	if v == nil || !v.unsaved || t.save(v.record) != nil { // the first failure was logged
 		return v
 	}
 	v = new(*v)
 	v.unsaved = false
-	n.setVM(v.record.Name, v)
+	t.setVM(v.record.Name, v)
 	return v
 }

@@ -1,4 +1,4 @@
-package node
+package disks
 
 import (
 	"cmp"
@@ -8,7 +8,9 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
+	"swarmboot/internal/image/piece"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/origin/catalog"
@@ -17,6 +19,20 @@ import (
 )
 
 // This file finds the images of the disks that an attach asks for, and compares those disks with the ones that a VM has.
+
+// Images is what the table needs to know of the farm. Each attach says how old an answer may be, and how long to wait for one.
+type Images interface {
+	// Await returns once Resolve is worth calling, or fails when the attach's wait is over. Its errors call the image by text.
+	// It calls onAbsent if an origin says that the image is not bootable yet.
+	Await(ctx context.Context, ref catalog.Ref, text string, a nodeapi.Attach, onAbsent func()) error
+	// Resolve looks an image up. gc spares the image until it is passed to Release.
+	Resolve(ctx context.Context, ref catalog.Ref, a nodeapi.Attach) (originapi.Image, error)
+	Release(image originapi.Image)
+	// Plan returns the last known prefetch plan of an image, if any, without waiting for the network.
+	Plan(digest piece.Name) piece.Ref
+	// Freed reports whether an image is known to be removed, and its data freed.
+	Freed(ctx context.Context, name string, digest piece.Name) bool
+}
 
 // wantedDisk is one disk of a request. A blank one has no image.
 type wantedDisk struct {
@@ -66,7 +82,7 @@ func eachDisk(wanted []wantedDisk, do func(slot int, w wantedDisk) error) error 
 }
 
 // bind resolves the images of new disks. Until release, which is due also after an error, gc spares those images.
-func (n *Node) bind(ctx context.Context, wanted []wantedDisk, a nodeapi.Attach) (disks []records.Disk, images []originapi.Image, release func(), err error) {
+func (t *Table) bind(ctx context.Context, wanted []wantedDisk, a nodeapi.Attach) (disks []records.Disk, images []originapi.Image, release func(), err error) {
 	disks, images = make([]records.Disk, len(wanted)), make([]originapi.Image, len(wanted))
 	held := make([]bool, len(wanted))
 	err = eachDisk(wanted, func(slot int, w wantedDisk) error {
@@ -74,7 +90,7 @@ func (n *Node) bind(ctx context.Context, wanted []wantedDisk, a nodeapi.Attach) 
 			disks[slot] = records.Disk{Name: w.name, Size: w.size}
 			return nil
 		}
-		image, err := n.resolver.resolveToAttach(ctx, w.ref, a)
+		image, err := t.images.Resolve(ctx, w.ref, a)
 		if err != nil {
 			return err
 		}
@@ -89,7 +105,7 @@ func (n *Node) bind(ctx context.Context, wanted []wantedDisk, a nodeapi.Attach) 
 	return disks, images, func() {
 		for slot, image := range images {
 			if held[slot] {
-				n.origins.Release(image)
+				t.images.Release(image)
 			}
 		}
 	}, err
@@ -97,7 +113,7 @@ func (n *Node) bind(ctx context.Context, wanted []wantedDisk, a nodeapi.Attach) 
 
 // compare says how a VM's disks differ from those that a repeated attach asks for, and whose names are now unconfirmed.
 // A resume that names no further disk goes on with all that the VM has.
-func (n *Node) compare(ctx context.Context, r records.VM, wanted []wantedDisk, a nodeapi.Attach) (unsure []bool, unlike error) {
+func (t *Table) compare(ctx context.Context, r records.VM, wanted []wantedDisk, a nodeapi.Attach) (unsure []bool, unlike error) {
 	disks := r.All()
 	for _, disk := range disks {
 		unsure = append(unsure, disk.Unsure)
@@ -111,18 +127,18 @@ func (n *Node) compare(ctx context.Context, r records.VM, wanted []wantedDisk, a
 		if err := conflict(r, disks[slot], w, a); err != nil || w.blank() {
 			return err
 		}
-		unsure[slot], err = n.compareImage(ctx, r.Name, disks[slot], w.ref, a)
+		unsure[slot], err = t.compareImage(ctx, r.Name, disks[slot], w.ref, a)
 		return err
 	})
 }
 
 // compareImage asks the origins, so that neither a tag's old image nor one from before a rebuild of the farm is passed off as the present one.
-func (n *Node) compareImage(ctx context.Context, vm string, d records.Disk, ref catalog.Ref, a nodeapi.Attach) (unsure bool, unlike error) {
+func (t *Table) compareImage(ctx context.Context, vm string, d records.Disk, ref catalog.Ref, a nodeapi.Attach) (unsure bool, unlike error) {
 	byName := ref.Name != d.Tag
 	if a.Resume || byName && ref.Digest != "" {
 		return d.Unsure, nil
 	}
-	now, err := n.resolver.resolveToAttach(ctx, ref, a)
+	now, err := t.images.Resolve(ctx, ref, a)
 	switch {
 	case byName && errors.Is(err, originapi.ErrRemoved): // a disk outlives its image's name
 		return d.Unsure, nil
@@ -131,7 +147,7 @@ func (n *Node) compareImage(ctx context.Context, vm string, d records.Disk, ref 
 	case err != nil:
 		return false, err
 	}
-	n.origins.Release(now)
+	t.images.Release(now)
 	if now.Name != d.Image {
 		return false, nodeapi.Conflict.Errorf("VM %s stands on %s, and %s has moved to %s: --fresh replaces its disk, and --resume goes on with it",
 			vm, d.Image, ref.Name, now.Name)
@@ -163,4 +179,38 @@ func conflict(r records.VM, d records.Disk, w wantedDisk, a nodeapi.Attach) erro
 		return nil
 	}
 	return nodeapi.Conflict.Errorf("VM %s is already attached with another %s: --fresh replaces its disk", r.Name, setting)
+}
+
+// checkImagesRemain refuses a VM whose image gc has freed, as it may after the host was forgotten or away for long.
+// Its guest would otherwise run until it first read a piece that no cache has.
+func (t *Table) checkImagesRemain(ctx context.Context, r records.VM) error {
+	for _, disk := range r.All() {
+		if t.images.Freed(ctx, disk.Image, disk.Digest) {
+			return fmt.Errorf("VM %s stands on the removed image %s, which gc has freed. The guest's writes are still here: "+
+				"publish the same bytes under any name, so that they have the digest %s, and the disk works again", r.Name, disk.Image, disk.Digest)
+		}
+	}
+	return nil
+}
+
+// awaitImages waits for the images of an attach to become bootable. It holds no claim on the VM, so it delays no other command.
+// It decides nothing but that the time is up: the attach that follows looks each image up as any other does.
+// It reports whether the attach came before one of its images.
+func (t *Table) awaitImages(ctx context.Context, wanted []wantedDisk, a nodeapi.Attach) (early bool, _ error) {
+	if a.Wait() == 0 || records.CheckName(a.VM) != nil || a.Resume && t.vmNamed(a.VM) != nil {
+		return false, nil
+	}
+	ctx, end, err := t.tasks.Begin(ctx)
+	if err != nil {
+		return false, err
+	}
+	defer end()
+	var absent atomic.Bool
+	err = eachDisk(wanted, func(_ int, w wantedDisk) error {
+		if w.blank() {
+			return nil
+		}
+		return t.images.Await(ctx, w.ref, w.image, a, func() { absent.Store(true) })
+	})
+	return absent.Load(), err
 }

@@ -1,4 +1,4 @@
-package node
+package disks
 
 import (
 	"cmp"
@@ -22,7 +22,7 @@ var errDetaching = errors.New("it is being detached")
 func (v *vm) detaching() bool { return errors.Is(v.refused, errDetaching) }
 
 // facts describes a disk, or its absence, to the rules.
-func (n *Node) facts(v *vm) *life.Disk {
+func (t *Table) facts(v *vm) *life.Disk {
 	if v == nil {
 		return nil
 	}
@@ -54,11 +54,11 @@ func (v *vm) usable() error {
 }
 
 // awaitTurn gives a disk's clients a moment to go, if a step must not cut them off.
-func (n *Node) awaitTurn(ctx context.Context, v *vm, step life.Step) error {
+func (t *Table) awaitTurn(ctx context.Context, v *vm, step life.Step) error {
 	if !step.IfUnused {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, cmp.Or(n.config.Parting, clients.PartingTime))
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(t.config.Parting, clients.PartingTime))
 	defer cancel()
 	if err := v.clients.AwaitNone(ctx); err != nil {
 		return life.InUse(v.record.Name, err)
@@ -70,14 +70,14 @@ func (n *Node) awaitTurn(ctx context.Context, v *vm, step life.Step) error {
 }
 
 // take durably changes or deletes a disk, and returns what is left of it, which may be refused.
-func (n *Node) take(v *vm, step life.Step) (*vm, error) {
+func (t *Table) take(v *vm, step life.Step) (*vm, error) {
 	switch step.Do {
 	case life.Delete:
-		return nil, n.discard(v)
+		return nil, t.discard(v)
 	case life.Change:
 		record := v.recordAfter(step)
 		if v.record.Unsynced() && !record.Unsynced() { // before the record says that it can be trusted
-			if err := n.dir.VMReserve.Do(v.disk.MakeDurable); err != nil {
+			if err := t.dir.VMReserve.Do(v.disk.MakeDurable); err != nil {
 				return v, fmt.Errorf("syncing the disk of VM %s: %w", record.Name, err)
 			}
 		}
@@ -87,13 +87,13 @@ func (n *Node) take(v *vm, step life.Step) (*vm, error) {
 			time.Sleep(fileTimeLag + time.Millisecond)
 			record.Resumed = time.Now()
 		}
-		if err := n.save(record); err != nil {
+		if err := t.save(record); err != nil {
 			if resumes {
 				v.clients.Reopen()
 			}
 			return v, err
 		}
-		return n.adopt(v, record)
+		return t.adopt(v, record)
 	default:
 		return v, nil
 	}
@@ -105,60 +105,60 @@ func (v *vm) recordAfter(step life.Step) records.VM {
 	return record
 }
 
-func (n *Node) save(record records.VM) error {
-	if err := n.dir.VMReserve.Do(func() error { return n.folders.Update(record) }); err != nil {
+func (t *Table) save(record records.VM) error {
+	if err := t.dir.VMReserve.Do(func() error { return t.folders.Update(record) }); err != nil {
 		return retry.Later(fmt.Errorf("saving the record of VM %s: %w", record.Name, err))
 	}
 	return nil
 }
 
 // adopt serves a disk as its new record says. If that moves it to another socket, its clients lose it.
-func (n *Node) adopt(v *vm, record records.VM) (*vm, error) {
-	if n.socket(record, 0) == n.socket(v.record, 0) {
+func (t *Table) adopt(v *vm, record records.VM) (*vm, error) {
+	if t.socket(record, 0) == t.socket(v.record, 0) {
 		changed := new(*v)
 		changed.record, changed.outcome, changed.unsaved = record, "", false
-		n.setVM(record.Name, changed)
+		t.setVM(record.Name, changed)
 		return changed, nil
 	}
-	closeErr := n.withdraw(v)
+	closeErr := t.withdraw(v)
 	v.clients.Forget()
-	v = n.restore(n.open(record))
-	n.setVM(record.Name, v)
+	v = t.restore(t.open(record))
+	t.setVM(record.Name, v)
 	return v, closeErr
 }
 
 // fallBack adopts a record that spares a disk, even if it cannot be saved.
-func (n *Node) fallBack(v *vm, record records.VM) *vm {
-	saveErr := n.save(record)
-	v, closeErr := n.adopt(v, record)
+func (t *Table) fallBack(v *vm, record records.VM) *vm {
+	saveErr := t.save(record)
+	v, closeErr := t.adopt(v, record)
 	if err := errors.Join(saveErr, closeErr); err != nil {
-		n.log.Error("a disk is kept, but not durably", "vm", record.Name, "err", err)
+		t.log.Error("a disk is kept, but not durably", "vm", record.Name, "err", err)
 	}
 	v = new(*v)
 	v.unsaved = saveErr != nil
-	n.setVM(record.Name, v)
+	t.setVM(record.Name, v)
 	return v
 }
 
 // withdraw stops serving a disk.
-func (n *Node) withdraw(v *vm) error {
+func (t *Table) withdraw(v *vm) error {
 	if !v.record.Kept {
-		n.detached.add(v.activity(), v.outcome) // before the VM leaves the reports, so that none lacks it
+		t.detached.add(v.activity(), v.outcome) // before the VM leaves the reports, so that none lacks it
 	}
-	n.setVM(v.record.Name, &vm{record: v.record, unread: v.unread, clients: v.clients, refused: errDetaching})
+	t.setVM(v.record.Name, &vm{record: v.record, unread: v.unread, clients: v.clients, refused: errDetaching})
 	return v.close()
 }
 
-func (n *Node) discard(v *vm) error {
+func (t *Table) discard(v *vm) error {
 	name := v.record.Name
-	_ = n.withdraw(v) // a failed flush loses only what is about to be deleted
-	if err := n.dir.VMReserve.Do(func() error { return n.folders.Remove(name) }); err != nil {
-		left := n.refuse(v.record, err)
+	_ = t.withdraw(v) // a failed flush loses only what is about to be deleted
+	if err := t.dir.VMReserve.Do(func() error { return t.folders.Remove(name) }); err != nil {
+		left := t.refuse(v.record, err)
 		left.unread = v.unread
-		n.setVM(name, left)
+		t.setVM(name, left)
 		return retry.Later(fmt.Errorf("deleting the disk of VM %s: %w", name, err))
 	}
 	v.clients.Forget()
-	n.setVM(name, nil)
+	t.setVM(name, nil)
 	return nil
 }

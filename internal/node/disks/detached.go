@@ -1,4 +1,4 @@
-package node
+package disks
 
 import (
 	"cmp"
@@ -36,11 +36,14 @@ func outcomeOf(d nodeapi.Detach, inUse bool) originapi.Outcome {
 	}
 }
 
-// detachedVMs has the last figures of the latest VMs to go, until every origin has heard them.
-type detachedVMs struct {
+// DetachedVMs has the last figures of the latest VMs to go, until every origin has heard them.
+type DetachedVMs struct {
 	origins []string
 	saved   *records.Hint[unheardVMs]
 }
+
+// Detached returns the figures of the VMs that have gone.
+func (t *Table) Detached() *DetachedVMs { return t.detached }
 
 type unheardVMs struct {
 	VMs   []originapi.VM       `json:"vms"`   // oldest first
@@ -49,11 +52,11 @@ type unheardVMs struct {
 	GivenUp []string `json:"given_up,omitempty"`
 }
 
-func openDetached(path string, origins []string, log *slog.Logger) *detachedVMs {
-	return &detachedVMs{origins, records.OpenHint[unheardVMs](vfs.OS, path, log)}
+func openDetached(path string, origins []string, log *slog.Logger) *DetachedVMs {
+	return &DetachedVMs{origins, records.OpenHint[unheardVMs](vfs.OS, path, log)}
 }
 
-func (d *detachedVMs) add(vm originapi.VM, outcome originapi.Outcome) {
+func (d *DetachedVMs) add(vm originapi.VM, outcome originapi.Outcome) {
 	d.saved.Update(func(u unheardVMs) unheardVMs {
 		vm.Outcome, vm.Withdrawn = outcome, time.Now()
 		u.VMs = latest(u.VMs, vm)
@@ -61,7 +64,7 @@ func (d *detachedVMs) add(vm originapi.VM, outcome originapi.Outcome) {
 	})
 }
 
-func (d *detachedVMs) addGivenUp(id string) {
+func (d *DetachedVMs) addGivenUp(id string) {
 	d.saved.Update(func(u unheardVMs) unheardVMs {
 		u.GivenUp = latest(u.GivenUp, id)
 		return u
@@ -74,7 +77,7 @@ func latest[T any](list []T, next T) []T {
 }
 
 // save lets the figures outlast a kill of the node, unless the disk takes longer than a figure is worth.
-func (d *detachedVMs) save() {
+func (d *DetachedVMs) save() {
 	saved := make(chan struct{})
 	go func() {
 		defer close(saved)
@@ -86,10 +89,11 @@ func (d *detachedVMs) save() {
 	}
 }
 
-func (d *detachedVMs) list() []originapi.VM { return d.saved.Get().VMs }
+// List returns the figures, oldest first.
+func (d *DetachedVMs) List() []originapi.VM { return d.saved.Get().VMs }
 
 // HeardBy implements originapi.Receipts.
-func (d *detachedVMs) HeardBy(origin string) time.Time {
+func (d *DetachedVMs) HeardBy(origin string) time.Time {
 	if heard := d.saved.Get().Heard[origin]; !heard.After(time.Now()) { // the clock may have been set back
 		return heard
 	}
@@ -97,9 +101,9 @@ func (d *detachedVMs) HeardBy(origin string) time.Time {
 }
 
 // NoteHeard implements originapi.Receipts.
-func (d *detachedVMs) NoteHeard(origin string, before time.Time) {
+func (d *DetachedVMs) NoteHeard(origin string, before time.Time) {
 	was := d.HeardBy(origin)
-	if !slices.ContainsFunc(d.list(), func(vm originapi.VM) bool { return !vm.Withdrawn.Before(was) && vm.Withdrawn.Before(before) }) {
+	if !slices.ContainsFunc(d.List(), func(vm originapi.VM) bool { return !vm.Withdrawn.Before(was) && vm.Withdrawn.Before(before) }) {
 		return // an idle node writes nothing
 	}
 	d.saved.Update(func(u unheardVMs) unheardVMs {

@@ -1,4 +1,4 @@
-package node
+package disks
 
 import (
 	"errors"
@@ -12,27 +12,27 @@ import (
 
 // openPassed makes the folder for the notes of jobs that pass while the node is away, and clears those that name no disk.
 // Without a note a job counts as failed, which deletes nothing more, so a failure is only logged.
-func (n *Node) openPassed() {
-	folder := nodeapi.PassedFolder(n.config.Data)
+func (t *Table) openPassed() {
+	folder := nodeapi.PassedFolder(t.dir.Path())
 	err := errors.Join(os.MkdirAll(folder, 0o700), os.Chmod(folder, 0o700))
-	if group := n.config.Controllers; group != nil && group.GID >= 0 {
+	if group := t.config.Controllers; group != nil && group.GID >= 0 {
 		err = errors.Join(err, os.Lchown(folder, -1, group.GID), os.Chmod(folder, 0o730|os.ModeSticky))
 	}
 	notes, listErr := os.ReadDir(folder)
-	vms := n.allVMs()
+	vms := t.allVMs()
 	for _, note := range notes {
 		if !slices.ContainsFunc(vms, func(v *vm) bool { return v.unread || v.record.ID == note.Name() }) {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(folder, note.Name())))
 		}
 	}
 	if err := errors.Join(err, listErr); err != nil {
-		n.log.Warn("a job that passes while the node is away may count as failed", "err", err)
+		t.log.Warn("a job that passes while the node is away may count as failed", "err", err)
 	}
 }
 
 // notedPassed reports whether someone who may end a disk has noted that its job passed.
-func (n *Node) notedPassed(v *vm) bool {
-	info, err := os.Lstat(filepath.Join(nodeapi.PassedFolder(n.config.Data), v.record.ID))
+func (t *Table) notedPassed(v *vm) bool {
+	info, err := os.Lstat(filepath.Join(nodeapi.PassedFolder(t.dir.Path()), v.record.ID))
 	if err != nil || !info.Mode().IsRegular() {
 		return false
 	}

@@ -1,4 +1,4 @@
-package node
+package disks
 
 import (
 	"cmp"
@@ -15,11 +15,11 @@ import (
 )
 
 // Changes compares a disk with its image, in time that follows the guest's writes. Nobody may be able to write to it.
-func (n *Node) Changes(caller context.Context, c nodeapi.Compare) (nodeapi.Changes, error) {
-	if v := n.vmNamed(c.VM); c.Revision == "" && v != nil && v.writable() {
+func (t *Table) Changes(caller context.Context, c nodeapi.Compare) (nodeapi.Changes, error) {
+	if v := t.vmNamed(c.VM); c.Revision == "" && v != nil && v.writable() {
 		_ = v.clients.AwaitNone(caller) // before the claim, since the client may be another commit, which needs that to finish
 	}
-	return withVM(caller, n, c.VM, func(ctx context.Context, v *vm) (out nodeapi.Changes, err error) {
+	return withVM(caller, t, c.VM, func(ctx context.Context, v *vm) (out nodeapi.Changes, err error) {
 		if v == nil {
 			return out, nodeapi.NoDisk.Errorf("there is no VM %s", c.VM)
 		}
@@ -38,7 +38,7 @@ func (n *Node) Changes(caller context.Context, c nodeapi.Compare) (nodeapi.Chang
 			if c.Revision != v.disk.Revision() {
 				return out, errChangedMeanwhile(c.VM)
 			}
-			return nodeapi.Changes{Disk: n.describe(v), Revision: c.Revision}, nil
+			return nodeapi.Changes{Disk: t.describe(v), Revision: c.Revision}, nil
 		}
 		if v.writable() {
 			if err := v.clients.CheckNone(); err != nil {
@@ -50,12 +50,12 @@ func (n *Node) Changes(caller context.Context, c nodeapi.Compare) (nodeapi.Chang
 		}
 		v.boot.Meter.ForgetDamage() // the guest may have written over it since
 		v.clients.NoteUse()
-		_ = n.seal.Follow(n.owesMarker) // if that fails, the commit's connection is refused
+		_ = t.seal.Follow(t.owesMarker) // if that fails, the commit's connection is refused
 		disk := v.record.All()[slot]
-		found := comparison{ctx: caller, clients: v.clients, images: n.images, vm: c.VM, disk: slots.NewDisk(v.disk, slot, disk.Size), revision: v.disk.Revision(), reads: v.boot.Commit}
+		found := comparison{ctx: caller, clients: v.clients, images: t.boots.Images, vm: c.VM, disk: slots.NewDisk(v.disk, slot, disk.Size), revision: v.disk.Revision(), reads: v.boot.Commit}
 		found.image.Digest, found.image.Size = disk.Digest, disk.ImageSize
 		found.blank = disk.Blank()
-		return nodeapi.Changes{Disk: n.describe(v), Revision: found.revision, Kept: found.kept, Data: found.data}, nil
+		return nodeapi.Changes{Disk: t.describe(v), Revision: found.revision, Kept: found.kept, Data: found.data}, nil
 	})
 }
 

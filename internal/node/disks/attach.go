@@ -1,4 +1,4 @@
-package node
+package disks
 
 import (
 	"cmp"
@@ -20,7 +20,7 @@ import (
 )
 
 // Attach gives a VM its disks. When it returns, each is bound to its image's digest durably.
-func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, error) {
+func (t *Table) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, error) {
 	if err := a.Check(); err != nil {
 		return nodeapi.Disk{}, err
 	}
@@ -29,7 +29,7 @@ func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, erro
 		return nodeapi.Disk{}, err
 	}
 	a.Asked = a.Began(time.Now())
-	early, err := n.awaitImages(ctx, wanted, a)
+	early, err := t.awaitImages(ctx, wanted, a)
 	if err != nil {
 		return nodeapi.Disk{}, err
 	} else if early { // The publish kept the job waiting until now, and not the farm.
@@ -39,17 +39,17 @@ func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, erro
 	if a.UntilExit && !caller.Process.Alive() {
 		return nodeapi.Disk{}, errors.New("the job's process has ended")
 	}
-	return withVM(ctx, n, a.VM, func(ctx context.Context, v *vm) (nodeapi.Disk, error) {
+	return withVM(ctx, t, a.VM, func(ctx context.Context, v *vm) (nodeapi.Disk, error) {
 		var unlike error
 		var unsure []bool
 		if v != nil && !a.Fresh {
-			unsure, unlike = n.compare(ctx, v.record, wanted, a)
+			unsure, unlike = t.compare(ctx, v.record, wanted, a)
 			if err := v.clients.AwaitFirstWrite(ctx); err != nil {
 				return nodeapi.Disk{}, retry.Later(fmt.Errorf("waiting for the last requests to the disk of VM %s: %w", a.VM, err))
 			}
 		}
-		host := life.Host{Draining: n.drain.on.Load(), TTL: n.config.TTL, Mounting: n.dir.Files.Mounting(n.path("vms"))}
-		step, err := host.Attach(n.facts(v), unlike, a, caller)
+		host := life.Host{Draining: t.config.Draining(), TTL: t.config.TTL, Mounting: t.dir.Files.Mounting(t.dir.Path("vms"))}
+		step, err := host.Attach(t.facts(v), unlike, a, caller)
 		if err != nil {
 			return nodeapi.Disk{}, err
 		}
@@ -57,16 +57,16 @@ func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, erro
 			step.Next.Fence = process.Now()
 		}
 		if step.Do == life.Make {
-			v, err = n.create(ctx, wanted, a, v, step)
+			v, err = t.create(ctx, wanted, a, v, step)
 			if err != nil {
 				return nodeapi.Disk{}, err
 			}
-			return n.describe(n.renewed(v)), nil
+			return t.describe(t.renewed(v)), nil
 		}
-		if err := n.checkImagesRemain(ctx, v.record); err != nil {
+		if err := t.checkImagesRemain(ctx, v.record); err != nil {
 			return nodeapi.Disk{}, err
 		}
-		if err := n.awaitTurn(ctx, v, step); err != nil {
+		if err := t.awaitTurn(ctx, v, step); err != nil {
 			return nodeapi.Disk{}, err
 		}
 		if err := v.sockets.renew(); err != nil {
@@ -75,24 +75,24 @@ func (n *Node) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, erro
 		found := v.record
 		lastUse, _ := v.clients.UnusedSince()
 		found.Renewed = later(found.Renewed, lastUse) // the clients' folder goes with their socket
-		v, err = n.take(v, step)
+		v, err = t.take(v, step)
 		err = cmp.Or(err, v.usable())
 		if err == nil {
-			v = n.renewed(v)
+			v = t.renewed(v)
 			if found.Kept && callerHasGone(ctx) { // asked last, since all before it can hang
 				err = errors.New("the caller has gone")
 			}
 		}
 		if err != nil {
 			if found.Kept { // nobody was given it, and the caller's clean-up must spare it
-				n.fallBack(v, found)
+				t.fallBack(v, found)
 			}
 			return nodeapi.Disk{}, err
 		}
 		if a.Resume && len(v.clients.List()) == 0 {
 			v.boot.Meter.ForgetTrouble()
 		}
-		disk := n.describe(v)
+		disk := t.describe(v)
 		disk.Unsure = unsure[0]
 		for i := range disk.Disks {
 			disk.Disks[i].Unsure = unsure[1+i]
@@ -110,98 +110,98 @@ func callerHasGone(ctx context.Context) bool {
 }
 
 // Start takes a job's word that it has begun, after which its end may delete the disk that it resumed.
-func (n *Node) Start(ctx context.Context, s nodeapi.Start) (nodeapi.Disk, error) {
-	return withVM(ctx, n, s.VM, func(ctx context.Context, v *vm) (nodeapi.Disk, error) {
-		step, err := life.Start(n.facts(v), nodeapi.CallerOf(ctx))
+func (t *Table) Start(ctx context.Context, s nodeapi.Start) (nodeapi.Disk, error) {
+	return withVM(ctx, t, s.VM, func(ctx context.Context, v *vm) (nodeapi.Disk, error) {
+		step, err := life.Start(t.facts(v), nodeapi.CallerOf(ctx))
 		if err == nil {
-			v, err = n.take(v, step)
+			v, err = t.take(v, step)
 		}
 		if err != nil {
 			return nodeapi.Disk{}, err
 		}
-		return n.describe(v), nil
+		return t.describe(v), nil
 	})
 }
 
 // create makes a VM's disks. The old ones, if any, go only once the request has proved sound.
-func (n *Node) create(ctx context.Context, wanted []wantedDisk, a nodeapi.Attach, old *vm, step life.Step) (*vm, error) {
-	unhold, err := n.holdPlace(a.VM, len(wanted))
+func (t *Table) create(ctx context.Context, wanted []wantedDisk, a nodeapi.Attach, old *vm, step life.Step) (*vm, error) {
+	unhold, err := t.holdPlace(a.VM, len(wanted))
 	if err != nil {
 		return nil, err
 	}
 	defer unhold()
 	record := records.VM{Name: a.VM, State: step.Next, ReadOnly: a.ReadOnly, OverlayLimit: a.OverlayLimit, Owner: a.Owner, Attached: a.Asked}
 	record.User = new(nodeapi.CallerOf(ctx).UID)
-	disks, images, release, err := n.bind(ctx, wanted, a)
+	disks, images, release, err := t.bind(ctx, wanted, a)
 	defer release() // by then the VM is in the report
 	if err != nil {
 		return nil, err
 	}
 	record.SetAll(disks)
-	listeners, err := n.listen(record)
+	listeners, err := t.listen(record)
 	if errors.Is(err, nodeapi.ErrHandOver) {
 		return nil, err
 	} else if err != nil {
 		return nil, retry.Later(fmt.Errorf("making the sockets of VM %s: %w", a.VM, err))
 	}
 	if old != nil { // its boot is no profile: the job that made it may have died halfway
-		err = n.awaitTurn(ctx, old, step)
+		err = t.awaitTurn(ctx, old, step)
 		if err == nil {
-			err = n.discard(old)
+			err = t.discard(old)
 		}
 		if err != nil {
 			listeners.Close()
 			return nil, err
 		}
 	}
-	record.Renewed = time.Now()                                         // the origins may have taken long
-	b := n.boots.Start(n.ctx, n.folders, record, images, boot.JustMade) // prefetch runs while the disk syncs
-	if err := n.createFolder(record); err != nil {
+	record.Renewed = time.Now()                                                     // the origins may have taken long
+	b := t.boots.Start(t.tasks.Context(), t.folders, record, images, boot.JustMade) // prefetch runs while the disk syncs
+	if err := t.createFolder(record); err != nil {
 		listeners.Close()
 		b.Close()
 		return nil, retry.Later(fmt.Errorf("making the disk of VM %s: %w", a.VM, err))
 	}
-	v, err := n.serve(n.unserved(record, listeners), b)
+	v, err := t.serve(t.unserved(record, listeners), b)
 	if err != nil {
-		return nil, errors.Join(err, n.folders.Remove(a.VM))
+		return nil, errors.Join(err, t.folders.Remove(a.VM))
 	}
 	b.NoteReady()
-	n.setVM(a.VM, v)
-	n.noteJob(record)
-	n.log.Info("attached", "vm", a.VM, "image", record.Image, "took", time.Since(record.Attached))
+	t.setVM(a.VM, v)
+	t.config.OnCreate(record)
+	t.log.Info("attached", "vm", a.VM, "image", record.Image, "took", time.Since(record.Attached))
 	return v, nil
 }
 
-func (n *Node) createFolder(record records.VM) error {
-	if err := n.folders.Create(record); err != nil {
+func (t *Table) createFolder(record records.VM) error {
+	if err := t.folders.Create(record); err != nil {
 		return err
 	}
-	if err := clients.Prepare(n.dir.Files, n.folders.Clients(record.Name)); err != nil {
-		return errors.Join(err, n.folders.Remove(record.Name))
+	if err := clients.Prepare(t.dir.Files, t.folders.Clients(record.Name)); err != nil {
+		return errors.Join(err, t.folders.Remove(record.Name))
 	}
 	return nil
 }
 
 // holdPlace counts a VM's new disks among the host's, in place of any that it has.
-func (n *Node) holdPlace(name string, disks int) (release func(), _ error) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	places := maps.Clone(n.arriving)
-	for other, v := range n.vms {
+func (t *Table) holdPlace(name string, disks int) (release func(), _ error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	places := maps.Clone(t.arriving)
+	for other, v := range t.vms {
 		places[other] = max(places[other], 1+len(v.record.Disks))
 	}
 	taken := 0
 	for _, count := range places {
 		taken += count
 	}
-	if more := disks - places[name]; more > 0 && taken+more > n.config.Memory.Disks() {
-		return nil, retry.Later(tooManyDisks(taken, taken+more, n.config.Memory))
+	if more := disks - places[name]; more > 0 && taken+more > t.config.Memory.Disks() {
+		return nil, retry.Later(tooManyDisks(taken, taken+more, t.config.Memory))
 	}
-	n.arriving[name] = disks
+	t.arriving[name] = disks
 	return func() {
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		delete(n.arriving, name)
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		delete(t.arriving, name)
 	}, nil
 }
 

@@ -1,4 +1,4 @@
-package node
+package disks
 
 import (
 	"context"
@@ -20,13 +20,13 @@ const (
 
 // jobEnded reports whether a disk's job is over. One that the node cannot see, as after a restart of the container that held both,
 // counts as over once this run has seen nobody use its disk for clients.DoubtDelay.
-func (n *Node) jobEnded(v *vm) bool {
+func (t *Table) jobEnded(v *vm) bool {
 	job := v.record.Job
 	if job == nil || !job.Process.OutOfSight() {
 		return job != nil && !job.Process.Alive()
 	}
 	lastUse, unused := v.clients.UnusedSince()
-	return unused && time.Since(later(lastUse, n.started)) > clients.DoubtDelay
+	return unused && time.Since(later(lastUse, t.config.Started)) > clients.DoubtDelay
 }
 
 // expiry is when the disk goes unless somebody uses it first, or the zero time.
@@ -45,13 +45,13 @@ func (v *vm) hadGuest() bool {
 }
 
 // renewed starts a disk's time to live again at the end of a step, since saving its record may have taken all of that. It needs the VM's claim.
-func (n *Node) renewed(v *vm) *vm {
+func (t *Table) renewed(v *vm) *vm {
 	v = new(*v)
 	v.record.Renewed = time.Now()
 	if v.record.TTL != 0 {
-		_ = n.folders.Renew(v.record.Name, v.record.Renewed) // without it, the next run counts from the save
+		_ = t.folders.Renew(v.record.Name, v.record.Renewed) // without it, the next run counts from the save
 	}
-	n.setVM(v.record.Name, v)
+	t.setVM(v.record.Name, v)
 	return v
 }
 
@@ -60,39 +60,39 @@ func (v *vm) expired() bool {
 	return !at.IsZero() && time.Now().After(at)
 }
 
-// sweep looks after the disks for as long as the node runs. A slow or failing one holds up no other.
-func (n *Node) sweep() {
+// Sweep looks after the disks for as long as the node runs. A slow or failing one holds up no other.
+func (t *Table) Sweep() {
 	var underWay sync.Map // by VM and tenancy
-	for running := true; running; running = retry.Sleep(n.ctx, sweepEvery) {
-		n.dir.Reserve.Refill()
-		n.dir.VMReserve.Refill()
-		n.saveDrain()
-		_ = n.seal.Follow(n.owesMarker) // the start logged why it cannot be made
-		for _, v := range n.allVMs() {
-			if !n.jobEnded(v) && !v.expired() && !v.mayRecover() && !v.unsaved && !v.sockets.lost() && (v.refused != nil || !v.clients.Unnoted()) {
+	for running := true; running; running = retry.Sleep(t.tasks.Context(), sweepEvery) {
+		t.dir.Reserve.Refill()
+		t.dir.VMReserve.Refill()
+		t.config.OnSweep()
+		_ = t.seal.Follow(t.owesMarker) // the start logged why it cannot be made
+		for _, v := range t.allVMs() {
+			if !t.jobEnded(v) && !v.expired() && !v.mayRecover() && !v.unsaved && !v.sockets.lost() && (v.refused != nil || !v.clients.Unnoted()) {
 				continue
 			}
 			key := [2]string{v.record.Name, v.record.ID}
 			if _, begun := underWay.LoadOrStore(key, nil); begun {
 				continue
 			}
-			n.tasks.Go(func() {
+			t.tasks.Go(func() {
 				defer underWay.Delete(key)
 				began := time.Now()
-				if err := n.catchUp(v.record.Name); err != nil && n.ctx.Err() == nil {
-					n.log.Error("cannot look after a disk", "vm", v.record.Name, "err", err)
-					retry.Sleep(n.ctx, pauseAfterFailure)
+				if err := t.CatchUp(v.record.Name); err != nil && t.tasks.Context().Err() == nil {
+					t.log.Error("cannot look after a disk", "vm", v.record.Name, "err", err)
+					retry.Sleep(t.tasks.Context(), pauseAfterFailure)
 				} else if v.mayRecover() {
-					retry.Sleep(n.ctx, min(restPerTry*time.Since(began), pauseAfterFailure))
+					retry.Sleep(t.tasks.Context(), min(restPerTry*time.Since(began), pauseAfterFailure))
 				}
 			})
 		}
 	}
 }
 
-// catchUp does to a disk what the end of its job, and then the time, imply. One that stays gets any socket or client's marker that it lacks.
-func (n *Node) catchUp(name string) error {
-	_, err := withVM(n.ctx, n, name, func(_ context.Context, v *vm) (*vm, error) {
+// CatchUp does to a disk what the end of its job, and then the time, imply. One that stays gets any socket or client's marker that it lacks.
+func (t *Table) CatchUp(name string) error {
+	_, err := withVM(t.tasks.Context(), t, name, func(_ context.Context, v *vm) (*vm, error) {
 		if v == nil {
 			return nil, nil
 		}
@@ -101,30 +101,30 @@ func (n *Node) catchUp(name string) error {
 			return v, v.sockets.renew()
 		}
 		if v.unclaimed() {
-			return n.renewed(n.fallBack(v, v.recordAfter(v.record.KeepAgain()))), nil
+			return t.renewed(t.fallBack(v, v.recordAfter(v.record.KeepAgain()))), nil
 		}
-		n.log.Info("a disk has expired", "vm", name, "ttl", v.record.TTL)
-		return nil, n.discard(v)
+		t.log.Info("a disk has expired", "vm", name, "ttl", v.record.TTL)
+		return nil, t.discard(v)
 	})
 	return err
 }
 
 // followJob ends the tenancy of a job that has vanished, and returns what is left of its disk.
-func (n *Node) followJob(v *vm) (*vm, error) {
-	if v == nil || !n.jobEnded(v) {
+func (t *Table) followJob(v *vm) (*vm, error) {
+	if v == nil || !t.jobEnded(v) {
 		return v, nil
 	}
 	outcome, step := originapi.JobVanished, v.record.JobVanished()
-	if n.notedPassed(v) {
+	if t.notedPassed(v) {
 		outcome, step = originapi.JobPassed, v.record.JobEnded(nodeapi.JobPassed)
 	}
 	v = v.endingAs(outcome)
-	n.log.Info("a job has ended without detaching", "vm", v.record.Name, "kept", step.Do != life.Delete)
+	t.log.Info("a job has ended without detaching", "vm", v.record.Name, "kept", step.Do != life.Delete)
 	if step.Do == life.Delete {
-		return nil, n.discard(v)
+		return nil, t.discard(v)
 	}
 	// The old record leads to the same step after a restart, so no failure here may stand in the way of the disk's deletion.
-	return n.renewed(n.fallBack(v, v.recordAfter(step))), nil
+	return t.renewed(t.fallBack(v, v.recordAfter(step))), nil
 }
 
 func later(a, b time.Time) time.Time {

@@ -1,0 +1,134 @@
+package disks
+
+import (
+	"context"
+	"fmt"
+
+	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/disk/overlay"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/node/boot"
+	"swarmboot/internal/node/life"
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/origin/originapi"
+)
+
+// Disks lists the VMs' disks by name.
+func (t *Table) Disks(context.Context) ([]nodeapi.Disk, error) {
+	disks := []nodeapi.Disk{}
+	for _, v := range t.allVMs() {
+		disks = append(disks, t.describe(v))
+	}
+	return disks, nil
+}
+
+// Disk describes one VM's disk, or returns nil.
+func (t *Table) Disk(_ context.Context, name string) (*nodeapi.Disk, error) {
+	v := t.vmNamed(name)
+	if v == nil {
+		return nil, nil
+	}
+	return new(t.describe(v)), nil
+}
+
+// Names lists all the VMs, in order.
+func (t *Table) Names() (names []string) {
+	for _, v := range t.allVMs() {
+		names = append(names, v.record.Name)
+	}
+	return names
+}
+
+// Guests names the VMs whose disks are not kept. One whose record cannot be read counts only while a process may be waiting for it.
+func (t *Table) Guests() []string {
+	names := []string{}
+	for _, v := range t.allVMs() {
+		if !v.record.Kept && (!v.unread || len(v.clients.List()) > 0) {
+			names = append(names, v.record.Name)
+		}
+	}
+	return names
+}
+
+// Digests lists what every disk stands on, kept and refused ones too.
+func (t *Table) Digests() (digests []piece.Name) {
+	for _, v := range t.allVMs() {
+		digests = append(digests, v.record.Digests()...)
+	}
+	return digests
+}
+
+// Activity returns every VM's figures, for the origins.
+func (t *Table) Activity() (all []originapi.VM) {
+	for _, v := range t.allVMs() {
+		all = append(all, v.activity())
+	}
+	return all
+}
+
+// Layers returns a served VM's overlay and boot. It lets the tests of a whole node look at a disk without becoming its client.
+func (t *Table) Layers(name string) (*overlay.Disk, *boot.Boot) {
+	v := t.vmNamed(name)
+	return v.disk, v.boot
+}
+
+func (t *Table) describe(v *vm) nodeapi.Disk {
+	r := v.record
+	disk := nodeapi.Disk{
+		ID: r.ID, TTLSeconds: r.TTL.Seconds(), DefaultTTL: r.TTL != 0 && r.TTLFrom == life.Default, Expires: v.expiry(), InDoubt: r.Job == nil && v.clients.InDoubt(),
+		VM: r.Name, User: r.User, Image: r.Image, Tag: r.Tag, Unsure: r.Unsure, Digest: r.Digest, Size: r.Size, ReadOnly: r.ReadOnly || r.Kept, Kept: r.Kept,
+		Attached: r.Attached, Renewed: r.Renewed, OverlayLimit: r.OverlayLimit, Activity: v.activity(), Processes: v.clients.List(),
+	}
+	for _, d := range r.Disks {
+		disk.Disks = append(disk.Disks, nodeapi.NamedDisk{Name: d.Name, Image: d.Image, Tag: d.Tag, Unsure: d.Unsure, Digest: d.Digest, Size: d.Size})
+	}
+	disk.Trouble = v.trouble(disk.Activity)
+	if r.Job != nil {
+		disk.Job = r.Job.Process.PID
+	}
+	for _, client := range disk.Processes {
+		disk.Clients += max(client.Connections, 1)
+	}
+	if v.refused != nil && !v.detaching() {
+		disk.Refused = v.refused.Error()
+		return disk
+	}
+	disk.Socket, disk.VhostUser = t.socket(r, 0), t.vhostUserSocket(r, 0)
+	disk.URI = nbd.URI(r.Name, disk.Socket)
+	for i := range disk.Disks {
+		d := &disk.Disks[i]
+		d.Socket, d.VhostUser = t.socket(r, 1+i), t.vhostUserSocket(r, 1+i)
+		d.URI = nbd.URI(d.Name, d.Socket)
+	}
+	if v.disk != nil {
+		disk.Written, disk.Revision, disk.OverlayBytes = v.disk.Written(), v.disk.Revision(), v.disk.Usage()
+	}
+	return disk
+}
+
+func (v *vm) activity() originapi.VM {
+	r := v.record
+	out := originapi.VM{Name: r.Name, Image: r.Image, Digest: r.Digest, Attached: r.Attached, Resumed: r.Resumed, Kept: r.Kept, Tag: r.Tag,
+		Refused: v.refused != nil && !v.detaching()}
+	for _, d := range r.Disks {
+		out.Disks = append(out.Disks, originapi.NamedDisk{Name: d.Name, Image: d.Image, Tag: d.Tag})
+	}
+	if v.boot != nil {
+		v.boot.Fill(&out)
+	}
+	return out
+}
+
+// trouble lists how the host has failed the VM's guest. It is never nil, so that JSON shows a list.
+func (v *vm) trouble(activity originapi.VM) []nodeapi.Trouble {
+	all := []nodeapi.Trouble{}
+	switch {
+	case v.detaching():
+		return all
+	case v.refused != nil:
+		return append(all, nodeapi.Trouble{Kind: nodeapi.Refused, Message: fmt.Sprintf("the disk is not served: %v", v.refused)})
+	case v.taken:
+		all = append(all, nodeapi.Trouble{Kind: nodeapi.Lost, Message: "the disk was taken from the job's guest, and kept"})
+	}
+	return append(all, v.boot.Trouble(activity)...)
+}

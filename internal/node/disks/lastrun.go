@@ -1,0 +1,122 @@
+package disks
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"slices"
+
+	"swarmboot/internal/node/clients"
+	"swarmboot/internal/node/records"
+	"swarmboot/internal/platform/process"
+	"swarmboot/internal/platform/vfs"
+)
+
+// This file has the evidence that one run of the node leaves the next, that every client of its disks has a marker.
+// Package clients explains what follows without it.
+
+const (
+	// stoppedFile is left by a node that stops with no marker owed.
+	stoppedFile = "stopped"
+	// hostPIDsFile says that the markers of version 1 have PIDs of the host's own namespace.
+	hostPIDsFile = "host-pids"
+)
+
+// lastRun is what a starting node finds of the run before it.
+type lastRun struct {
+	stopped, sealed, rebooted bool
+}
+
+func (t *Table) findLastRun() lastRun {
+	run := records.LastRun(vfs.OS, t.dir.Path())
+	t.seal = t.sealOf(run)
+	_, err := os.Stat(t.dir.Path(stoppedFile))
+	return lastRun{stopped: err == nil, sealed: t.seal.Found(), rebooted: run.Boot != "" && process.Boot() != "" && run.Boot != process.Boot()}
+}
+
+func (l lastRun) past() clients.Past {
+	switch {
+	case l.rebooted:
+		return clients.Rebooted
+	case l.stopped, l.sealed:
+		return clients.Noted
+	default:
+		return clients.MaybeUnnoted
+	}
+}
+
+func (t *Table) sealOf(run records.Run) *clients.Seal {
+	if t.config.SharedMemory == "" || run.Seal == "" {
+		return &clients.Seal{}
+	}
+	return &clients.Seal{Path: run.SealPath(t.config.SharedMemory)}
+}
+
+// BeginRun replaces the last run's evidence with this one's. It comes after all sockets, which have the first call on a full host's inodes.
+// A seal that was not found may still exist in some other container, so the new one gets a new name.
+func (t *Table) BeginRun() {
+	defer close(t.begun)
+	for _, v := range t.allVMs() {
+		v.clients.NoteAgain()
+	}
+	var unsealed error
+	if !t.last.sealed || t.last.rebooted {
+		run := records.Run{Boot: process.Boot(), Seal: rand.Text()}
+		_ = t.seal.Break() // no record will name it
+		t.seal = t.sealOf(run)
+		unsealed = t.dir.Reserve.Do(func() error { return records.SetRun(vfs.OS, t.dir.Path(), run) })
+		if unsealed != nil {
+			t.seal, t.staleEvidence = &clients.Seal{}, records.DropRun(vfs.OS, t.dir.Path())
+		}
+	}
+	if err := cmp.Or(unsealed, t.seal.Follow(t.owesMarker)); err != nil {
+		t.log.Warn("if the node is killed, a plain detach will spare its disks, since it cannot leave its next run a sign", "err", err)
+	}
+	if t.last.stopped {
+		err := t.dir.Reserve.Do(func() error { return vfs.OS.Remove(t.dir.Path(stoppedFile)) })
+		t.staleEvidence = errors.Join(t.staleEvidence, err, vfs.OS.SyncDir(t.dir.Path()))
+	}
+}
+
+// withdrawEvidence must succeed before a client is served whose marker is owed.
+func (t *Table) withdrawEvidence(ctx context.Context) error {
+	select {
+	case <-t.begun:
+	case <-ctx.Done():
+		return net.ErrClosed
+	}
+	if err := cmp.Or(t.staleEvidence, t.seal.Break()); err != nil {
+		return fmt.Errorf("the node can note the disk's use neither in its folder nor anywhere else: %w", err)
+	}
+	return nil
+}
+
+func (t *Table) owesMarker() bool {
+	return slices.ContainsFunc(t.allVMs(), func(v *vm) bool { return v.clients.Unnoted() })
+}
+
+// EndRun must follow StopServing. If the data folder takes no file, the seal stays in its place.
+func (t *Table) EndRun() error {
+	if t.owesMarker() {
+		return t.seal.Break()
+	}
+	file, err := vfs.OS.OpenFile(t.dir.Path(stoppedFile), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err == nil && errors.Join(file.Close(), vfs.OS.SyncDir(t.dir.Path())) == nil {
+		_ = t.seal.Break() // one that stays says the same
+	} else {
+		_ = t.seal.Follow(t.owesMarker) // without it, the disks are in doubt
+	}
+	return nil
+}
+
+// v1Namespace is the PID namespace of the markers of version 1, which do not name theirs.
+func (t *Table) v1Namespace() uint64 {
+	if _, err := os.Stat(t.dir.Path(hostPIDsFile)); err == nil {
+		return process.HostNamespace
+	}
+	return process.Namespace()
+}
