@@ -1,8 +1,3 @@
-// Package overlay keeps one guest's writes over a read-only base disk.
-//
-// Writes are appended to a log of checksummed records, and a map says where each range's newest
-// bytes are. A checkpoint saves the map, so that opening replays only the log's tail.
-// docs/formats/overlay.md gives the formats and the order of writes.
 package overlay
 
 import (

@@ -47,4 +47,13 @@
 // The ledger's names are those that the host has attached, and those in the origins' Bulletins, which also say where the tags point.
 // Only origins add to it, so no peer can give a name a meaning. It drops the bulletins when the host takes a new ID, since gc spares
 // nothing for that one yet, and when the farm or its history changes, since a name may then be bound again.
+//
+// # Invariants
+//
+//   - A word is a name or a tag, and never both. Names are never dropped from the state, which is what keeps them from being reused.
+//   - An image that a tag points at cannot be removed.
+//   - A publish that ends late, or is repeated, never undoes a later move of its tags.
+//   - A name is in State.Trash exactly if it is removed and not yet freed.
+//   - A sweep frees nothing unless the present run of every origin took part in it, and nothing while history is lost.
+//   - Graces are measured by State.Clock, the time for which the farm has run, so switching the origins off does not use them up.
 package catalog

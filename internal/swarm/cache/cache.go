@@ -1,5 +1,3 @@
-// Package cache keeps verified pieces on a host's disk, for all its VMs and its peers.
-// Nothing on that disk is trusted, and no caller waits long for it: damage and delay are misses.
 package cache
 
 import (

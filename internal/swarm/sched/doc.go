@@ -16,12 +16,22 @@
 //
 // # Peers
 //
-// A peer has a link, which is unlinked, dialling, linked or broken (links.go). Apart from that it has a circuit breaker (health.go):
+// A peer has a link (links.go):
+//
+//	unlinked -> dialling    it is a neighbour, or a fetch needs it
+//	dialling -> linked      the handshake succeeds
+//	dialling -> broken      it fails
+//	linked   -> broken      the connection fails, or stays silent after a ping; every request on it fails over at once
+//	broken   -> dialling    a neighbour's back-off has passed; any other peer becomes unlinked and sound instead
+//
+// Apart from that it has a circuit breaker (health.go):
 //
 //	sound     -> suspect    a ping times out (timeout.go), or it has too many strikes for slow pieces and lost races
 //	suspect   -> half-open  after its probation it answers a ping in time, or it passes or refuses a trial
 //	half-open -> suspect    it is sent a trial: a request that another peer is sent too
 //	suspect   -> sound      it has delivered two pieces running in good time
+//
+// A peer that sends wrong bytes is also shunned for a minute. A shunned host is asked for nothing, and a shunned origin is not waited for.
 //
 // # Invariants
 //

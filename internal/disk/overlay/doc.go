@@ -1,0 +1,56 @@
+// Package overlay keeps one guest's writes over a read-only base disk. It has the only copy of them, so it prefers an error to wrong bytes.
+//
+// Writes are appended to a log of checksummed records, which is stored in files called segments. A map of extents says where each range's
+// newest bytes are. A checkpoint saves the map, so that Open replays only the log's tail. Compaction copies what is still live in
+// old segments to the end of the log. docs/formats/overlay.md gives the formats and the order of writes.
+//
+// # States of a record
+//
+//	appended      It is in the log and the map, so reads see it.
+//	acknowledged  A receipt covers it, so the guest may be told that the write is done. It survives the death of the process.
+//	synced        It is on the device. Disk.durable is the end of such records.
+//	flushed       The mark, which is synced after the log, covers it too, so a flush may return. Disk.marked is the end of such records.
+//
+// Always, Disk.marked <= Disk.durable <= Disk.end. If there is no room for a receipt, or the node cannot identify the kernel's boot or
+// the file system's mounting, a write is flushed before it is acknowledged.
+//
+// The receipt and the mark protect no data. They let Open tell a log that has lost records from one that a power loss has cut short.
+// Open drops a torn tail only if no flush covered it, and no receipt from this boot and mounting does. Otherwise it fails,
+// and destroys nothing. It also fails if the file system crashed and was mounted again under a client that may come back.
+//
+// # States of an overlay
+//
+//	unsynced  Options.Unsynced is in force: flushes take every step but the device's. MakeDurable makes the overlay normal.
+//	normal    Flushes reach the device.
+//	broken    A sync has failed. Reads go on, but every write and flush fails until the next Open, because the kernel
+//	          may have dropped the pages that it could not write, and a second sync would succeed without them.
+//	closed    Close has flushed it, if it was not broken, and released its files.
+//
+// # Invariants
+//
+//   - Extents never overlap, and each one is either a zeroed range or lies in a record of a listed segment.
+//   - A range that was written or zeroed never shows the base again. If its record is damaged, reading it fails, also after compaction.
+//   - Every chunk that is read from the log is checked. Checksums depend on the overlay's salt and the position in the log,
+//     so neither misplaced bytes nor a guest's imitation of a record can pass for one.
+//   - A write never reads the base, so it never waits for the network. A read never waits for a write, a sync or a compaction.
+//   - A failed or torn write leaves each sector old or new.
+//   - A checkpoint replaces the last only after every record that it relies on has been flushed. A segment is removed only after
+//     a checkpoint that does not need it is durable.
+//   - A torn record is erased from the device before another takes its place.
+//   - A failure of compaction or of a checkpoint loses nothing. Writes slow down as that work falls behind, and then wait for it.
+//
+// [Disk] gives the order of the locks.
+//
+// # Space
+//
+// Three bounds can make a write fail with ENOSPC, each only once compaction can free nothing more:
+//
+//   - Options.Limit bounds the overlay's files. Part of it is set aside for compaction and for the next checkpoint. Each separate range
+//     also costs up to about 170 bytes, for its header and its entries in checkpoints and the spill file, so lone sectors fill less of the limit.
+//   - A [Room] lets an overlay grow only while it is at most eight times the host's free space. So the largest is refused first.
+//   - A [Budget] bounds the memory of all maps. Pages beyond an overlay's part spill to a file, but each still takes a little memory,
+//     and when those fill half of the budget the largest maps may not grow.
+//
+// Zeroing may go further into the limit than writing. Zeroing that frees 4 KiB or more may go further still, and may use the host's
+// reserve, so that a guest with a full disk can trim it for as long as the device takes the record.
+package overlay
