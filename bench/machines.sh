@@ -16,7 +16,7 @@
 #   BIN, LAB, FLOOR  the build to measure, the build that plays the guests, and bench/floor
 #   WORK, RECORDS    folders for the daemons' data and for the results
 #   HOSTS            the numbers of the hosts that this machine plays, from 0. Racks have 20
-#   SWARMBOOT_KEY, SWARMBOOT_ORIGINS, SWARMBOOT_HOSTS  as for the commands themselves
+#   SWARMBOOT_KEY, SWARMBOOT_ORIGINS, SWARMBOOT_HOSTS, SWARMBOOT_SITE  as for the commands themselves
 set -euo pipefail
 export SWARMBOOT_MONITOR=off
 mkdir -p "$WORK" "$RECORDS"
@@ -40,7 +40,7 @@ origin)
 	;;
 nodes)
 	for host in $HOSTS; do
-		daemon "node$host" "$BIN" node --data "$WORK/$host" --listen ":$((port + 2 + host))" --rack "rack$((host / 20))" "$@"
+		daemon "node$host" "$BIN" node --data "$WORK/$host" --listen ":$((port + 2 + host))" --rack "${SWARMBOOT_SITE:-rack}$((host / 20))" "$@"
 	done
 	;;
 image) "$LAB" lab image "$1" --out "$2" && sync "$2" ;;

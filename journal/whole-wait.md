@@ -126,3 +126,11 @@ Five nodes shared each of 199 machines, with one guest each, which read 0.3 of a
 
 **So the 2 s held in one run of two.** The late reads were on three different machines, whose boots were not the slowest, and their cause is not known. The second run began while the first one's slowest hosts were
 finishing, and every host had a new identity at an old address. Its other 23 records had not been written when the farm was dissolved, a minute after the start.
+
+## The second round of questions, written before its machines were borrowed
+
+6. How near is the large farm to 30 s? Dense hosts, mixed links, empty hosts and three sites have only been tried one at a time, since a few dense hosts fill 32 cores. A fiftieth
+   of that farm (20 hosts) should show its bottlenecks. A fifth (200 hosts) is about the most that fits: past 256 machines the tunnels delay first packets by seconds.
+7. Does the simulator predict those two runs' slowest boots within 15%? Its costs are [the ones that were fitted earlier](simulator.md), and are not fitted again.
+8. What is the next release's whole wait on 400 hosts, with every host on time? This time a run starts only after the last has ended on every machine. A few more machines than needed boot
+   from a local disk first, and the slowest are left out before either build runs.
