@@ -28,11 +28,12 @@ const trickleRate = 5 << 20
 func (y Yield) Holds() bool { return y == ToOwnGuests || y == ToStorm }
 
 // idleLimits returns the most idle bytes that a lane may have in flight, and their rate, which is 0 if it has no cap.
+// Bytes that only fill a long route form no queue, so the window grows with distance.
 func (s *Scheduler) idleLimits() (window int, rate int64) {
 	if s.yield == Trickle {
 		return 1, min(trickleRate, cmp.Or(s.config.IdleRate, trickleRate))
 	}
-	return idleWindow, s.config.IdleRate
+	return s.forDistance(idleWindow), s.config.IdleRate
 }
 
 // SetYield holds idle work back, or lets it go on.
