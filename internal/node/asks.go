@@ -31,7 +31,7 @@ type hotList struct {
 	pieces []piece.Ref
 }
 
-// countHot fetches only the plan.
+// countHot says how much of a plan's hot set the host holds. It fetches the plan, but none of the pieces that it lists.
 func (n *Node) countHot(ctx context.Context, plan piece.Ref) (_ *originapi.HotSet, err error) {
 	list := n.askedHot.Load()
 	if list == nil || list.plan != plan {

@@ -42,7 +42,8 @@ func (d cacheDisk) defaultLimit() int64 {
 	return min(max(d.room/2&^(1<<30-1), leastDefaultCache), mostDefaultCache)
 }
 
-// fillLimit keeps a cache that is itself in memory from taking what guests and decoded pieces need, for pieces of which few are read.
+// fillLimit bounds the images that the host holds whole. It is low for a cache on tmpfs,
+// where pieces that are seldom read would take memory from guests and decoded pieces.
 func (n *Node) fillLimit() int64 {
 	if n.cacheDisk().inMemory {
 		return int64(n.config.Memory) / 8

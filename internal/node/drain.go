@@ -27,14 +27,15 @@ var (
 	errDrainedAgain   = errors.New("the host was drained again meanwhile")
 )
 
-// drainSwitch says whether the operator has drained the host. It goes on before it is saved, and off only afterwards.
+// drainSwitch says whether the operator has drained the host. A drain takes effect before it is saved, so that it works on a failed disk.
+// An undo takes effect only once it is saved, so that a restart cannot drain a host that is back in service.
 type drainSwitch struct {
 	writing sync.Mutex // held through a write, which may hang
 	on      atomic.Bool
 
 	mu      sync.Mutex    // guards the rest, and changes of on
 	drains  int           // commands so far
-	unsaved error         // why the file may not say that it is on
+	unsaved error         // why the drain may not be saved; nil if it is
 	waking  chan struct{} // closed when it goes on; nil unless somebody waits for that
 }
 
@@ -112,7 +113,7 @@ func (n *Node) Drain(ctx context.Context, d nodeapi.Drain) (out nodeapi.Drained,
 	}
 }
 
-// beginDrain drains the host at once, since a failed disk is the best reason to. It says why that is not saved when ctx ends.
+// beginDrain drains the host at once, and then saves that until ctx ends. An error means only that the drain is not saved.
 func (n *Node) beginDrain(ctx context.Context) error {
 	n.drain.mu.Lock()
 	n.drain.drains++
@@ -129,7 +130,7 @@ func (n *Node) beginDrain(ctx context.Context) error {
 	}
 }
 
-// undoDrain gives way to any drain that comes while it waits for the disk.
+// undoDrain puts the host back into service, unless another drain comes while it waits for the disk.
 func (n *Node) undoDrain(ctx context.Context) error {
 	n.drain.mu.Lock()
 	drains := n.drain.drains
@@ -139,7 +140,7 @@ func (n *Node) undoDrain(ctx context.Context) error {
 	}
 	defer n.drain.writing.Unlock()
 	n.drain.mu.Lock()
-	if n.drain.drains != drains { // the file must not say otherwise, even for a moment
+	if n.drain.drains != drains { // a later drain stands, so the file must not be written at all
 		n.drain.mu.Unlock()
 		return errDrainedAgain
 	}

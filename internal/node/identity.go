@@ -19,7 +19,7 @@ import (
 // firstRemembered is how many images the first release reported that it would attach from memory.
 const firstRemembered = 16
 
-// openLedger gives the data folder its part in the origins' catalogue. The VMs must have been found.
+// openLedger opens the host's own record of its identity and its images: see package catalog. The disks must have been opened.
 func (n *Node) openLedger() *catalog.Ledger {
 	first := catalog.Page{Removed: records.OpenHint[[]string](vfs.OS, n.path("removed.json"), n.log).Get()}
 	known := n.resolver.known.Get()
@@ -38,19 +38,20 @@ func (n *Node) openLedger() *catalog.Ledger {
 	})
 }
 
-// place tells the data folder from a copy of it. The roots of two volumes may have one inode number, so the ledger also marks vms.
+// place returns a value that differs between the data folder and any copy of it. The roots of two volumes
+// may have the same inode number, so the ledger also keeps a mark in vms.
 func (n *Node) place() string {
 	machine, _ := os.ReadFile("/etc/machine-id") // a container may have none
 	place := bytes.TrimSpace(machine)
 	for _, folder := range []string{n.path(), n.path("vms")} {
 		var info syscall.Stat_t
-		_ = syscall.Stat(folder, &info) // failing makes a new host, which is safe
+		_ = syscall.Stat(folder, &info) // after a failure the folder counts as a new host's, which is safe
 		place = fmt.Append(place, " ", info.Ino)
 	}
 	return piece.Sum(place).String()[:16]
 }
 
-// machine tells the host from a clone that has its whole disk, and its address too.
+// machine returns what distinguishes the host from a clone that has both its whole disk and its address.
 func (n *Node) machine() catalog.Machine {
 	m := catalog.Machine{Cards: networkCards(os.DirFS("/sys/class/net"))}
 	var folder syscall.Stat_t

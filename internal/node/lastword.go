@@ -18,7 +18,7 @@ func (n *Node) untilLastWord() context.Context {
 		limited, cancel := context.WithTimeout(ctx, n.config.LastWord)
 		defer cancel()
 		unfinished := n.disks.AwaitCommands(limited) // no new one can begin
-		// With no origin it stays, and so keeps the images that it may attach without one.
+		// If no origin can be reached, the host stays in the farm, so that gc still spares the images that it may attach from memory.
 		if n.config.Ephemeral > 0 && len(unfinished)+len(n.disks.Names()) == 0 && len(n.origins.CheckedIn()) > 0 {
 			n.leaveUntilRestart(ctx)
 			return

@@ -20,7 +20,7 @@ const leaveTimeout = 5 * time.Second
 func (n *Node) leave(ctx context.Context) (out nodeapi.Drained, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, leaveTimeout)
 	defer cancel()
-	if err := n.drain.lockWriting(ctx); err != nil { // which keeps an undo out
+	if err := n.drain.lockWriting(ctx); err != nil { // the lock keeps an undo from running meanwhile
 		return out, retry.Later(errDrainUnwritten)
 	}
 	defer n.drain.writing.Unlock()
@@ -37,7 +37,7 @@ func (n *Node) leave(ctx context.Context) (out nodeapi.Drained, _ error) {
 	return originapi.Departure(), n.origins.Leave(ctx, catalog.WhileDrained)
 }
 
-// leaveUntilRestart spares the farm the wait for an ephemeral host that stops with no disk.
+// leaveUntilRestart takes an ephemeral host that stops with no disk out of the farm, which then need not wait out its silence.
 func (n *Node) leaveUntilRestart(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, leaveTimeout)
 	defer cancel()

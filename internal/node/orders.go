@@ -26,8 +26,8 @@ type order struct {
 	cancel  context.CancelFunc
 	outcome originapi.WarmOutcome
 	digest  piece.Name
-	asked   int            // the greatest check that it has heard of
-	checked int            // and that it has made
+	asked   int            // the number of the latest check that the origins have asked for
+	checked int            // the number of the latest that the host has made
 	placed  grid.Share     // the share for which it is done, or had no room
 	noRoom  bool           // it failed because a share did not fit, which holds only for that share
 	hot     prefetch.Watch // set once it is done
@@ -59,7 +59,7 @@ func (n *Node) obey(given originapi.WarmOrder) {
 	n.coverAbsentees()
 	o.placed, _, _ = n.placer.Share(o.digest)
 	n.orders.list = append(n.orders.list, o)
-	came := time.Now() // a node that starts gets many at once, and the latest must have the first call on its cache
+	came := time.Now() // a starting node gets many orders at once, and the latest must come first in a full cache
 	n.tasks.Go(func() {
 		defer cancel()
 		hot, err := n.carryOut(ctx, given, came)
@@ -87,7 +87,7 @@ func (n *Node) checkAgain(o *order, check int) {
 	n.origins.ReportNow()
 }
 
-// carryOut returns the hot set.
+// carryOut fetches an order's hot set and the host's share of its image, and returns the hot set.
 func (n *Node) carryOut(ctx context.Context, order originapi.WarmOrder, came time.Time) ([]piece.Ref, error) {
 	if n.drain.on.Load() {
 		return nil, errors.New(originapi.WarmDrained)
@@ -115,7 +115,8 @@ func (all *orders) outcomes(placer *prefetch.Placer, progress int64) map[string]
 	return outcomes
 }
 
-// current takes back an order's success for as long as a new share of its image is not in place, or the cache lacks part of what it fetched.
+// current returns an order's outcome as it is now. An order that succeeded no longer counts as done
+// while a changed share of its image is not in place, or while the cache lacks part of what it fetched.
 func (o *order) current(placer *prefetch.Placer, progress int64) originapi.WarmOutcome {
 	failure := func(why string) originapi.WarmOutcome {
 		return originapi.WarmOutcome{State: originapi.WarmFailed, Error: why}

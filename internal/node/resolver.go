@@ -45,7 +45,7 @@ type knownImage struct {
 	Image  originapi.Image `json:"image"`
 	Booted time.Time       `json:"booted,omitzero"`  // the first attach
 	Placed bool            `json:"placed,omitempty"` // a warming has had it placed
-	Warmed bool            `json:"warmed,omitempty"` // and it had a hot set to fetch
+	Warmed bool            `json:"warmed,omitempty"` // a warming has fetched its hot set
 }
 
 // A fallback says what may stand in for an origin's answer. Each includes those before it.
@@ -179,7 +179,7 @@ func (r *resolver) recalls(ref catalog.Ref, allowed fallback) bool {
 		return true
 	case ref.Digest == "":
 		return allowed >= staleTag
-	default: // With another digest, the tag may have moved either there or away from there.
+	default: // If the digests differ, the host cannot tell which is the newer.
 		return ref.Allows(record.Digest)
 	}
 }

@@ -14,10 +14,10 @@ import (
 	"swarmboot/internal/platform/vfs"
 )
 
-// serveControl takes commands, and does those that time and the end of a job imply.
+// serveControl opens the control socket, and starts the sweep of the disks.
 func (n *Node) serveControl() error {
 	listener, err := datadir.ListenRenewably(nodeapi.Socket(n.config.Data), n.listenForCommands)
-	if vfs.NoRoom(err) { // the guests whose sockets systemd has kept need none
+	if vfs.NoRoom(err) { // guests whose sockets systemd has kept can still be served
 		n.log.Error("no command can reach the node until its disk has room", "err", err)
 	} else if err != nil {
 		return err
@@ -45,7 +45,8 @@ func (n *Node) serveControl() error {
 	return nil
 }
 
-// listenForCommands gives the socket its name last, since a caller who found it before its group was let in would give up.
+// listenForCommands makes the socket under another name and then renames it. A member of the control group
+// who found it before its permissions were set would be refused, and give up.
 func (n *Node) listenForCommands() (net.Listener, error) {
 	staging := n.path("control.new")
 	listener, err := n.dir.Listen(staging, n.config.Controllers)

@@ -7,7 +7,7 @@ import (
 	"swarmboot/internal/swarm/speed"
 )
 
-// startGauge measures the host's link. The result reaches this host's own grid as it does everybody's, through the origins.
+// startGauge measures the host's link. Like every other host, this one routes by the result only once it is in the origins' roster.
 func (n *Node) startGauge() {
 	n.gauge = speed.New(speed.Config{
 		Known: n.self.Mbit, View: n.swarm.View, Trial: n.swarm.Trial, Busy: n.calm.Busy,

@@ -36,7 +36,7 @@ type Boot struct {
 	folders *records.VMs
 	pauses  *health.Pauses
 	log     *slog.Logger
-	// id is "" unless a host has seen the disk from its start. Half a boot is no profile.
+	// id is "" if the boot must not be handed in: the node is standalone, or has not seen the disk from its start.
 	id   string
 	past Past
 
@@ -117,7 +117,7 @@ func (h *Host) start(ctx context.Context, b *Boot, image originapi.Image) {
 		b.release = func() { removeGuest(); use.Release() }
 		touched = func(e index.Entry) {
 			if !b.Commit.reading() {
-				b.rereads.touched(e.Offset) // first, so that the piece never counts as new
+				b.rereads.touched(e.Offset) // before Touched, so that a piece read again never counts as new
 				b.guest.Touched(e)
 			}
 		}
@@ -178,7 +178,7 @@ func (b *Boot) progress() progress {
 	return progress{pieces, later(b.guest.LastNewPiece(), waited), !waited.IsZero(), later(b.since, b.pauses.Last().To)}
 }
 
-// Advance brings the timer up to date. A copy of the disk is no boot, and adds nothing to one that came before it.
+// Advance brings the timer up to date, and returns its state. Reads that turn out to be a copy of the disk end the boot, and add nothing to it.
 func (b *Boot) Advance(detaching bool) records.Boot {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -242,7 +242,7 @@ func (b *Boot) Fill(out *originapi.VM) {
 	out.Copy, out.WaitNode, out.WaitAttach = b.timer.Copy, b.stall, b.attach
 }
 
-// NoteReady ends the wait of the job that asked for the disk.
+// NoteReady records how long the job waited for its disk.
 func (b *Boot) NoteReady() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -255,9 +255,9 @@ func (b *Boot) noteStall(length time.Duration) {
 	b.stall = max(b.stall, length)
 }
 
-// NoteAbsence charges the guest with the time since its node went, and returns a call for when a client connects.
-// QEMU doubles the pause between its tries, from a second. So a guest that comes back within twice the absence may have been waiting
-// all along, and a later one was idle.
+// NoteAbsence counts the time since the node went down as a stall of the guest, and returns a call for when a client connects.
+// QEMU doubles the pause between its attempts, starting at a second. So a guest that reconnects within twice the absence
+// may have been waiting all along, and its stall lasts until then. One that reconnects later was idle.
 func (b *Boot) NoteAbsence(went time.Time) (connected func()) {
 	if went.IsZero() {
 		return func() {}
@@ -301,7 +301,7 @@ func (b *Boot) ownLastHandIn() func(context.Context) bool {
 }
 
 func (b *Boot) handIn(ctx context.Context, order profile.Boot) bool {
-	if len(order.Offsets) == 0 { // forgotten for want of memory
+	if len(order.Offsets) == 0 { // the list was dropped to save memory
 		return true
 	}
 	attempt, cancel := context.WithTimeout(ctx, handInTime)

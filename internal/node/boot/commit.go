@@ -5,10 +5,10 @@ import (
 	"time"
 )
 
-// commitTimeout is how long after its last read a commit that never ended still counts as the reader.
+// commitTimeout is how long after its last read a commit counts as over, if it never says so.
 const commitTimeout = 5 * time.Second
 
-// CommitReads tells a commit's reads from a guest's. They are scattered, and neither read-ahead nor a profile should follow them.
+// CommitReads tells whether a commit is reading the disk. A commit's reads are scattered, so they steer no prefetch and enter no profile.
 type CommitReads struct{ until atomic.Pointer[time.Time] }
 
 // Extend has the next reads count as a commit's, until End or a pause of commitTimeout.

@@ -74,7 +74,7 @@ func (t *Totals) Reads() originapi.Reads {
 	return reads
 }
 
-// Meter counts one guest's reads.
+// Meter counts one guest's reads, its failed writes and its waits. It is safe for concurrent use.
 type Meter struct {
 	totals *Totals
 	pauses *health.Pauses
@@ -100,7 +100,7 @@ type tenantStats struct {
 	drops                     drops
 }
 
-// ForgetTrouble is for a disk that nobody is using.
+// ForgetTrouble starts the figures behind Boot.Trouble afresh, for a new job. The disk must have no client.
 func (m *Meter) ForgetTrouble() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -270,7 +270,7 @@ func (m meteredOverlay) Zero(off, length int64) error {
 
 func (m meteredOverlay) Flush() error { return m.meter.Write(m.Disk.Flush) }
 
-// meteredPass watches a connection's first write, which waits for the disk's folder to have its writer.
+// meteredPass watches a connection's first write, which waits until the writer's marker is in the disk's folder.
 type meteredPass struct {
 	*clients.Pass
 	meter *Meter
@@ -315,7 +315,7 @@ type waits struct {
 func (w *waits) add(start, end time.Time, counts [3]int64, pauses *health.Pauses) {
 	start = later(start, w.until)
 	running := end.Sub(start)
-	if running > health.ShortestStop/2 { // Most reads are spared the lock.
+	if running > health.ShortestStop/2 { // A shorter read cannot contain a pause, so it skips the lock.
 		stopped := pauses.Stopped(start, end)
 		w.paused, running = w.paused+stopped, running-stopped
 	}
@@ -345,7 +345,7 @@ func (m *meteredBase) ReadAt(ctx context.Context, p []byte, off int64) error {
 	return err
 }
 
-// lastWait tells a guest that is stalled from one that has finished booting.
+// lastWait returns when a read last stalled, which is now if one is waiting. It tells a stalled guest from one that has finished booting.
 func (m *meteredBase) lastWait() time.Time {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -21,15 +21,15 @@ func (r *rereads) touched(offset int64) {
 	}
 }
 
-// goOn takes up the boot of a disk that is not new. It must come before the first read.
+// goOn continues the saved boot of a disk that is not new. It must come before the first read.
 func (b *Boot) goOn(saved records.SavedBoot) {
-	if !saved.Resumed.Equal(b.record.Resumed) { // it was an earlier guest's
+	if !saved.Resumed.Equal(b.record.Resumed) { // the saved boot is from before the disk was last resumed
 		b.timer.begin(b.disk.ImageSize)
 	} else {
 		b.timer.Boot, b.timer.before = saved.Boot, saved.Pieces
 		b.rereads.earlier, b.rereads.again = saved.Read, make([]atomic.Bool, len(saved.Read))
 	}
-	blind := b.timer.Phase == records.Lull && len(saved.Read) == 0 // every piece would pass for new
+	blind := b.timer.Phase == records.Lull && len(saved.Read) == 0 // without the list, pieces that are read again would count as new
 	if b.guest == nil || blind || time.Since(b.timer.attached.Add(b.timer.Took)) > maxOutage {
 		b.timer.Phase = records.Over
 	}

@@ -9,7 +9,7 @@ import (
 	"swarmboot/internal/origin/originapi"
 )
 
-// writeWatch notices when a guest waits long for the host's disk, even if it never ends.
+// writeWatch times a guest's waits for the host's disk, including one that has not ended.
 type writeWatch struct {
 	mu      sync.Mutex
 	open    underWay
@@ -38,7 +38,8 @@ func (w *writeWatch) longestStall() time.Duration {
 	return max(w.longest, w.open.age())
 }
 
-// StrayClients may be turned away before that is trouble. A probe of the socket comes once, whereas a hypervisor tries again.
+// StrayClients is how many connections may fail their handshake before that counts as trouble.
+// A probe of the socket comes once, whereas a hypervisor tries again.
 const StrayClients = 2
 
 // drops counts the connections that the node has ended for a cause.

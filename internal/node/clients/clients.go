@@ -38,7 +38,7 @@ type Client struct {
 type client struct {
 	marker
 	passes []*Pass // one for each connection
-	cutOff bool    // by an earlier run of the node, and it has not hung up since
+	cutOff bool    // an earlier run of the node dropped its connection, and it has not reconnected and hung up since
 }
 
 // Set is the clients of one disk.
@@ -49,7 +49,7 @@ type Set struct {
 	clients []*client
 	doubt   doubt
 	visits  int
-	visited bool // the folder has their marker
+	visited bool // the folder has the marker that stands for all visits
 	closed  bool
 	lastUse time.Time
 	noted   chan struct{} // closed once the folder has every change so far
@@ -107,7 +107,7 @@ func (s *Set) noteVisits() {
 	s.visited = s.visits > 0
 }
 
-// Close must come before the node drops the connections, so that their processes are remembered.
+// Close stops admitting and removing clients. It must come before the node drops the connections, so that their markers stay.
 func (s *Set) Close() {
 	defer s.NoteAgain()
 	s.mu.Lock()
@@ -123,10 +123,10 @@ func (s *Set) Reopen() {
 	s.noteVisits()
 }
 
-// Unnoted reports whether the disk's folder lacks some client's use. It never waits.
+// Unnoted reports whether the disk's folder is owed a marker, the time of the last use, or the note of doubt. It never waits.
 func (s *Set) Unnoted() bool { return s.folder.behind.Load() }
 
-// NoteAgain tries to end that.
+// NoteAgain tries again to write what the folder is owed.
 func (s *Set) NoteAgain() {
 	if s.Unnoted() {
 		_ = s.folder.catchUp() // the first failure was logged
@@ -168,7 +168,7 @@ func (s *Set) CloseIfUnused(since time.Time) bool {
 	return unused
 }
 
-// Forget must follow Close, if the clients have lost the disk for good.
+// Forget deletes the markers and ends any doubt, for when the clients have lost the disk for good. It must follow Close.
 func (s *Set) Forget() {
 	s.folder.clear()
 	s.mu.Lock()
@@ -218,8 +218,8 @@ func await(ctx context.Context, done func() bool) bool {
 	return true
 }
 
-// Admit counts a connection of a process, and returns nil after Close. A newcomer first gives the writer a moment to go,
-// and a client that is leaving as long as its last requests take.
+// Admit counts a connection of a process, and returns nil after Close. A new process waits up to PartingTime for the writer to go,
+// and otherwise becomes a reader. It waits longer for a client that has hung up, until that client's last requests are done.
 func (s *Set) Admit(ctx context.Context, id process.ID) *Pass {
 	var pass *Pass
 	for !await(ctx, func() bool { pass = s.admit(id, false); return pass != nil }) {
@@ -230,7 +230,7 @@ func (s *Set) Admit(ctx context.Context, id process.ID) *Pass {
 	return pass
 }
 
-// AwaitFirstWrite waits for the clients that have gone, until it is known whether their last requests make one the writer.
+// AwaitFirstWrite waits until no client that has hung up has requests left that could make it the writer.
 func (s *Set) AwaitFirstWrite(ctx context.Context) error {
 	for !await(ctx, func() bool { return !s.has((*client).goneUndecided) }) {
 		if ctx.Err() != nil {

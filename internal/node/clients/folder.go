@@ -17,9 +17,10 @@ import (
 )
 
 const (
-	// The spare is a file that becomes a marker by a new name, and is left by one that goes. So a disk in use has a marker even on a full host.
+	// The spare is an empty file that is renamed to make a marker, and a marker that is removed becomes the spare.
+	// So a disk in use can have a marker even if the host has no free inode.
 	spareName = "spare"
-	// The first spare waits in a folder with this after its name, since the time of the real one says when the disk was last used.
+	// A new disk's spare is made in a folder with this suffix, because the time of the real folder must be that of the disk's last use.
 	spareSuffix = ".unused"
 )
 
@@ -77,7 +78,7 @@ func (f *folder) timeOf(path string) time.Time {
 
 // Prepare makes what lets a disk's first client be noted with no new inode. It can be repeated.
 func Prepare(disk vfs.FS, dir string) error {
-	if entries, _ := disk.ReadDir(dir); len(entries) > 0 { // each is the spare, or will be
+	if entries, _ := disk.ReadDir(dir); len(entries) > 0 { // any file there is the spare, or can become it
 		return nil
 	}
 	return create(disk, filepath.Join(dir+spareSuffix, spareName))

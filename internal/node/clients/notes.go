@@ -2,10 +2,10 @@ package clients
 
 import "time"
 
-// noteTimeout is how long after a change those who only look wait for the folder to have it.
+// noteTimeout is how long after a change a caller that only reads the set waits for the folder to be up to date.
 const noteTimeout = 250 * time.Millisecond
 
-// note changes the folder, after all earlier changes. It needs s.mu.
+// note queues a change of the folder, which runs after all earlier ones and outside the lock. It needs s.mu.
 func (s *Set) note(change func()) {
 	earlier, done := s.noted, make(chan struct{})
 	s.noted, s.notedAt = done, time.Now()

@@ -10,7 +10,7 @@ import (
 
 var errOtherWriter = errors.New("another process has written to this disk")
 
-// Pass is one connection's. It implements device.Pass.
+// Pass is one connection's right to use the disk. It implements device.Pass.
 type Pass struct {
 	set      *Set
 	client   *client
@@ -45,12 +45,12 @@ func (p *Pass) Claim() error {
 	return nil
 }
 
-// MayWrite is Claim, but also fails while the disk's folder lacks the writer.
+// MayWrite is Claim, but also fails while the writer's marker cannot be made.
 func (p *Pass) MayWrite() error {
 	if err := p.Claim(); err != nil || p.Wrote() {
 		return err
 	}
-	if err := p.set.folder.catchUp(); err != nil { // the next run would give its writes to another, or delete them
+	if err := p.set.folder.catchUp(); err != nil { // without the marker, the next run could let another process write, or delete the disk
 		return err
 	}
 	p.wrote.Store(true)
@@ -65,7 +65,7 @@ func (p *Pass) claim() Role {
 	p.claimed = true
 	if p.client.role == Open {
 		s.prune()
-		for _, other := range s.clients { // these first: a crash in between must not leave one open beside a writer
+		for _, other := range s.clients { // bar the others first, so that a crash leaves no open client beside a writer
 			if other != p.client && other.role == Open {
 				s.setRole(other, Barred)
 			}

@@ -45,7 +45,7 @@ func (l *Listener) Renew() (err error) {
 	if l.closed || l.current != nil && !l.Lost() {
 		return nil
 	}
-	_ = l.drop() // first, since it would delete its successor's file
+	_ = l.drop() // before open, since closing a listener deletes the file at its path
 	l.current, err = l.open()
 	l.changed.Broadcast()
 	return err
@@ -55,7 +55,7 @@ func (l *Listener) Renew() (err error) {
 func (l *Listener) LeaveFile() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if own, ok := l.current.(*net.UnixListener); ok { // systemd's stay anyway
+	if own, ok := l.current.(*net.UnixListener); ok { // a socket that systemd holds keeps its file anyway
 		own.SetUnlinkOnClose(false)
 	}
 }
@@ -103,9 +103,9 @@ func (l *Listener) Close() error {
 // Addr returns the socket's path.
 func (l *Listener) Addr() net.Addr { return &net.UnixAddr{Net: "unix", Name: l.path} }
 
-// Listen opens a socket in the data folder. The owner is nil for the node's user.
+// Listen opens a socket in the data folder, with space from the cache or the reserve if need be. The owner is nil for the node's user.
 func (d *Dir) Listen(path string, owner *nodeapi.Owner) (listener net.Listener, err error) {
-	if err := os.Mkdir(d.Path(SocketFolder), 0o711); err != nil && !errors.Is(err, os.ErrExist) { // a cleaner may take it with the sockets
+	if err := os.Mkdir(d.Path(SocketFolder), 0o711); err != nil && !errors.Is(err, os.ErrExist) { // whatever deleted the sockets may have deleted their folder too
 		return nil, err
 	}
 	if owner != nil {

@@ -16,7 +16,7 @@ import (
 	"swarmboot/internal/swarm/cache"
 )
 
-// newVMFiles returns the file system for the VMs' files. It outlasts a moment without descriptors, and takes space from the cache.
+// newVMFiles returns the file system for the VMs' files. It waits out a brief lack of descriptors, and takes space from the cache.
 func newVMFiles(disk vfs.FS, precedence *cache.Precedence) vfs.FS {
 	return vfs.Retrying(disk, func(operation func() error) error {
 		return vfs.AwaitDescriptor(func() error { return precedence.Do(operation) })
@@ -29,7 +29,7 @@ func (d *Dir) spaceForGuests() (free, size int64, err error) {
 	return free + d.cacheBesideVMs(), size, err
 }
 
-// cacheBesideVMs returns the bytes that the cache takes of the VMs' file system. Guests' writes wait for it, so it asks no disk.
+// cacheBesideVMs returns the bytes that the cache takes of the VMs' file system. It is on the path of guests' writes, so it does no I/O.
 func (d *Dir) cacheBesideVMs() int64 {
 	if d.cacheApart.Load() {
 		return 0
@@ -65,7 +65,7 @@ func (d *Dir) checkGuestRoom() error {
 	if free < leastGuestRoom {
 		return fmt.Errorf("the disk of %s is full", d.root)
 	}
-	// The probe's own file can be written in a folder that takes no new one.
+	// The probe only overwrites its file, which works even in a folder where no file can be made.
 	for _, folder := range []string{d.Path("vms"), d.Path(SocketFolder)} {
 		if err := unix.Access(folder, unix.W_OK); errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.EROFS) {
 			return fmt.Errorf("no disk can be made in %s: %w", folder, err)

@@ -32,7 +32,7 @@ func (t *Table) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, err
 	early, err := t.awaitImages(ctx, wanted, a)
 	if err != nil {
 		return nodeapi.Disk{}, err
-	} else if early { // The publish kept the job waiting until now, and not the farm.
+	} else if early { // The wait so far was for the publish, so it is not part of the boot's time.
 		a.Asked = time.Now()
 	}
 	caller := nodeapi.CallerOf(ctx)
@@ -74,17 +74,17 @@ func (t *Table) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, err
 		}
 		found := v.record
 		lastUse, _ := v.clients.UnusedSince()
-		found.Renewed = later(found.Renewed, lastUse) // the clients' folder goes with their socket
+		found.Renewed = later(found.Renewed, lastUse) // a new socket clears the clients' folder, which has the time of the last use
 		v, err = t.take(v, step)
 		err = cmp.Or(err, v.usable())
 		if err == nil {
 			v = t.renewed(v)
-			if found.Kept && callerHasGone(ctx) { // asked last, since all before it can hang
+			if found.Kept && callerHasGone(ctx) { // checked last, since any earlier step can outlast the caller
 				err = errors.New("the caller has gone")
 			}
 		}
 		if err != nil {
-			if found.Kept { // nobody was given it, and the caller's clean-up must spare it
+			if found.Kept { // the resume failed, so the disk is kept again, and the caller's clean-up spares it
 				t.fallBack(v, found)
 			}
 			return nodeapi.Disk{}, err
@@ -104,12 +104,12 @@ func (t *Table) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, err
 	})
 }
 
-// callerHasGone asks the socket, since a node that has just been paused ends the context only later.
+// callerHasGone checks the connection itself. After a pause of the node, the request's context ends too late to tell.
 func callerHasGone(ctx context.Context) bool {
 	return device.PresenceOf(nodeapi.ConnOf(ctx)) == device.Closed
 }
 
-// Start takes a job's word that it has begun, after which its end may delete the disk that it resumed.
+// Start records that a job has begun. Until then, the job's disappearance leaves a disk that it resumed as it was.
 func (t *Table) Start(ctx context.Context, s nodeapi.Start) (nodeapi.Disk, error) {
 	return withVM(ctx, t, s.VM, func(ctx context.Context, v *vm) (nodeapi.Disk, error) {
 		step, err := life.Start(t.facts(v), nodeapi.CallerOf(ctx))
@@ -123,7 +123,7 @@ func (t *Table) Start(ctx context.Context, s nodeapi.Start) (nodeapi.Disk, error
 	})
 }
 
-// create makes a VM's disks. The old ones, if any, go only once the request has proved sound.
+// create makes a VM's disks. It deletes the old ones, if any, only once the new ones have their images and sockets.
 func (t *Table) create(ctx context.Context, wanted []wantedDisk, a nodeapi.Attach, old *vm, step life.Step) (*vm, error) {
 	unhold, err := t.holdPlace(a.VM, len(wanted))
 	if err != nil {
@@ -133,7 +133,7 @@ func (t *Table) create(ctx context.Context, wanted []wantedDisk, a nodeapi.Attac
 	record := records.VM{Name: a.VM, State: step.Next, ReadOnly: a.ReadOnly, OverlayLimit: a.OverlayLimit, Owner: a.Owner, Attached: a.Asked}
 	record.User = new(nodeapi.CallerOf(ctx).UID)
 	disks, images, release, err := t.bind(ctx, wanted, a)
-	defer release() // by then the VM is in the report
+	defer release() // by then the VM is in the table, so the host's reports protect its images
 	if err != nil {
 		return nil, err
 	}
@@ -144,7 +144,7 @@ func (t *Table) create(ctx context.Context, wanted []wantedDisk, a nodeapi.Attac
 	} else if err != nil {
 		return nil, retry.Later(fmt.Errorf("making the sockets of VM %s: %w", a.VM, err))
 	}
-	if old != nil { // its boot is no profile: the job that made it may have died halfway
+	if old != nil { // its boot is not handed in, since its job may have died halfway
 		err = t.awaitTurn(ctx, old, step)
 		if err == nil {
 			err = t.discard(old)
@@ -154,7 +154,7 @@ func (t *Table) create(ctx context.Context, wanted []wantedDisk, a nodeapi.Attac
 			return nil, err
 		}
 	}
-	record.Renewed = time.Now()                                                     // the origins may have taken long
+	record.Renewed = time.Now()                                                     // the lookup may have used up a short time to live
 	b := t.boots.Start(t.tasks.Context(), t.folders, record, images, boot.JustMade) // prefetch runs while the disk syncs
 	if err := t.createFolder(record); err != nil {
 		listeners.Close()
@@ -182,7 +182,8 @@ func (t *Table) createFolder(record records.VM) error {
 	return nil
 }
 
-// holdPlace counts a VM's new disks among the host's, in place of any that it has.
+// holdPlace counts a VM's new disks against the host's limit until release, so that concurrent attaches cannot exceed it.
+// Disks that replace the VM's old ones take their places.
 func (t *Table) holdPlace(name string, disks int) (release func(), _ error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -14,10 +14,10 @@ import (
 	"swarmboot/internal/platform/retry"
 )
 
-// Changes compares a disk with its image, in time that follows the guest's writes. Nobody may be able to write to it.
+// Changes compares a disk with its image, in time proportional to the guest's writes. It refuses a writable disk that has a client.
 func (t *Table) Changes(caller context.Context, c nodeapi.Compare) (nodeapi.Changes, error) {
 	if v := t.vmNamed(c.VM); c.Revision == "" && v != nil && v.writable() {
-		_ = v.clients.AwaitNone(caller) // before the claim, since the client may be another commit, which needs that to finish
+		_ = v.clients.AwaitNone(caller) // outside the claim, since the client may be another commit, which needs the claim to finish
 	}
 	return withVM(caller, t, c.VM, func(ctx context.Context, v *vm) (out nodeapi.Changes, err error) {
 		if v == nil {
@@ -48,7 +48,7 @@ func (t *Table) Changes(caller context.Context, c nodeapi.Compare) (nodeapi.Chan
 					"make sure that its guest has ended, and run `detach --keep` first", c.VM))
 			}
 		}
-		v.boot.Meter.ForgetDamage() // the guest may have written over it since
+		v.boot.Meter.ForgetDamage() // the guest may have overwritten the damaged range since
 		v.clients.NoteUse()
 		_ = t.seal.Follow(t.owesMarker) // if that fails, the commit's connection is refused
 		disk := v.record.All()[slot]
@@ -65,7 +65,8 @@ func errChangedMeanwhile(vm string) error {
 	return retry.Later(nodeapi.InUse.Errorf("the disk of VM %s was changed or reopened while it was being read", vm))
 }
 
-// comparison finds a disk's changes at its reader's pace. So it holds no claim on the VM, and fails if the disk is written meanwhile.
+// comparison lists a disk's changes as slowly as its reader takes them. It therefore holds no claim on the VM,
+// and instead fails if the disk is written meanwhile.
 type comparison struct {
 	ctx          context.Context
 	images       *boot.Images

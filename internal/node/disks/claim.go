@@ -9,8 +9,9 @@ import (
 	"swarmboot/internal/node/records"
 )
 
-// withVM runs change alone among the commands for one VM, in the order of their coming; those for other VMs run beside it.
-// current is nil if there is no such VM. If it has a job, that was alive a moment ago, and if it is refused, it has just been tried again.
+// withVM runs change while holding the claim on a VM's name, after all earlier commands for that VM.
+// It first brings the VM up to date: it saves an unsaved record, retries a refused disk, and ends a vanished job's tenancy.
+// current is nil if there is then no such VM.
 func withVM[T any](ctx context.Context, t *Table, name string, change func(ctx context.Context, current *vm) (T, error)) (none T, err error) {
 	if err := records.CheckName(name); err != nil {
 		return none, nodeapi.BadRequest.Errorf("%w", err)

@@ -59,7 +59,8 @@ func (t *Table) Detach(ctx context.Context, d nodeapi.Detach) (nodeapi.Detached,
 	})
 }
 
-// GivenUp reports whether a job's disk was kept while the job ran, with no guest cut off. The disk may have gone since.
+// GivenUp reports whether the disk of that tenancy was kept while its job ran, without cutting off a guest.
+// Such a job has not lost its disk, even if the disk has been deleted since.
 func (t *Table) GivenUp(_ context.Context, id string) (bool, error) {
 	return slices.Contains(t.detached.saved.Get().GivenUp, id), nil
 }

@@ -47,7 +47,7 @@ func (t *Table) Detached() *DetachedVMs { return t.detached }
 
 type unheardVMs struct {
 	VMs   []originapi.VM       `json:"vms"`   // oldest first
-	Heard map[string]time.Time `json:"heard"` // by origin: it has heard of all that were withdrawn before
+	Heard map[string]time.Time `json:"heard"` // by origin; that origin has heard of all the VMs withdrawn before this time
 	// GivenUp has the IDs of the latest disks that were kept while their jobs ran on. No origin hears of those.
 	GivenUp []string `json:"given_up,omitempty"`
 }
@@ -71,12 +71,12 @@ func (d *DetachedVMs) addGivenUp(id string) {
 	})
 }
 
-// latest appends to a copy of a list, and keeps as many as a host has disks.
+// latest appends to a copy of a list, and drops the oldest beyond memory.MostDisks.
 func latest[T any](list []T, next T) []T {
 	return append(slices.Clip(list[max(0, len(list)+1-memory.MostDisks):]), next)
 }
 
-// save lets the figures outlast a kill of the node, unless the disk takes longer than a figure is worth.
+// save writes the figures now, so that they survive a kill of the node. It waits at most saveTimeout for a slow disk.
 func (d *DetachedVMs) save() {
 	saved := make(chan struct{})
 	go func() {

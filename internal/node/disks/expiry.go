@@ -14,8 +14,8 @@ import (
 
 const (
 	sweepEvery        = time.Second
-	pauseAfterFailure = 30 * time.Second // a sick disk would otherwise fill the log
-	restPerTry        = 10               // times as long as it took, since opening a large overlay is work for a disk that is already sick
+	pauseAfterFailure = 30 * time.Second // a failing device would otherwise fill the log
+	restPerTry        = 10               // a retry rests this many times its own length, since opening a large overlay loads a failing device
 )
 
 // jobEnded reports whether a disk's job is over. One that the node cannot see, as after a restart of the container that held both,
@@ -44,12 +44,13 @@ func (v *vm) hadGuest() bool {
 	return v.clients.InDoubt() || !v.unclaimed() && (!lastUse.IsZero() || v.disk == nil || v.disk.Written())
 }
 
-// renewed starts a disk's time to live again at the end of a step, since saving its record may have taken all of that. It needs the VM's claim.
+// renewed starts a disk's time to live again at the end of a step, since saving the record may have used up a short one.
+// It needs the VM's claim.
 func (t *Table) renewed(v *vm) *vm {
 	v = new(*v)
 	v.record.Renewed = time.Now()
 	if v.record.TTL != 0 {
-		_ = t.folders.Renew(v.record.Name, v.record.Renewed) // without it, the next run counts from the save
+		_ = t.folders.Renew(v.record.Name, v.record.Renewed) // if this fails, the node's next run counts from the time in the record
 	}
 	t.setVM(v.record.Name, v)
 	return v
@@ -60,14 +61,14 @@ func (v *vm) expired() bool {
 	return !at.IsZero() && time.Now().After(at)
 }
 
-// Sweep looks after the disks for as long as the node runs. A slow or failing one holds up no other.
+// Sweep calls CatchUp for each disk that needs it, until the node stops. Each call is a task of its own, so a slow disk delays no other.
 func (t *Table) Sweep() {
 	var underWay sync.Map // by VM and tenancy
 	for running := true; running; running = retry.Sleep(t.tasks.Context(), sweepEvery) {
 		t.dir.Reserve.Refill()
 		t.dir.VMReserve.Refill()
 		t.config.OnSweep()
-		_ = t.seal.Follow(t.owesMarker) // the start logged why it cannot be made
+		_ = t.seal.Follow(t.owesMarker) // BeginRun has logged why the seal cannot be made
 		for _, v := range t.allVMs() {
 			if !t.jobEnded(v) && !v.expired() && !v.mayRecover() && !v.unsaved && !v.sockets.lost() && (v.refused != nil || !v.clients.Unnoted()) {
 				continue
@@ -90,7 +91,8 @@ func (t *Table) Sweep() {
 	}
 }
 
-// CatchUp does to a disk what the end of its job, and then the time, imply. One that stays gets any socket or client's marker that it lacks.
+// CatchUp ends a disk's tenancy if its job has vanished, and then deletes the disk if it has expired. An expired disk that was
+// resumed and never used is kept again instead. A disk that stays gets back any socket or client's marker that it lacks.
 func (t *Table) CatchUp(name string) error {
 	_, err := withVM(t.tasks.Context(), t, name, func(_ context.Context, v *vm) (*vm, error) {
 		if v == nil {
@@ -123,7 +125,8 @@ func (t *Table) followJob(v *vm) (*vm, error) {
 	if step.Do == life.Delete {
 		return nil, t.discard(v)
 	}
-	// The old record leads to the same step after a restart, so no failure here may stand in the way of the disk's deletion.
+	// A failure to save is not returned, since it would block the command that deletes the disk.
+	// That is safe, because the old record leads to the same step after a restart.
 	return t.renewed(t.fallBack(v, v.recordAfter(step))), nil
 }
 

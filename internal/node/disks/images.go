@@ -81,7 +81,7 @@ func eachDisk(wanted []wantedDisk, do func(slot int, w wantedDisk) error) error 
 	return cmp.Or(errs...)
 }
 
-// bind resolves the images of new disks. Until release, which is due also after an error, gc spares those images.
+// bind resolves the images of new disks, which gc then spares. The caller must call release, even after an error.
 func (t *Table) bind(ctx context.Context, wanted []wantedDisk, a nodeapi.Attach) (disks []records.Disk, images []originapi.Image, release func(), err error) {
 	disks, images = make([]records.Disk, len(wanted)), make([]originapi.Image, len(wanted))
 	held := make([]bool, len(wanted))
@@ -111,7 +111,7 @@ func (t *Table) bind(ctx context.Context, wanted []wantedDisk, a nodeapi.Attach)
 	}, err
 }
 
-// compare says how a VM's disks differ from those that a repeated attach asks for, and whose names are now unconfirmed.
+// compare says how a VM's disks differ from those that a repeated attach asks for, and for which slots no origin has confirmed the image.
 // A resume that names no further disk goes on with all that the VM has.
 func (t *Table) compare(ctx context.Context, r records.VM, wanted []wantedDisk, a nodeapi.Attach) (unsure []bool, unlike error) {
 	disks := r.All()
@@ -132,7 +132,7 @@ func (t *Table) compare(ctx context.Context, r records.VM, wanted []wantedDisk, 
 	})
 }
 
-// compareImage asks the origins, so that neither a tag's old image nor one from before a rebuild of the farm is passed off as the present one.
+// compareImage checks with the origins that ref still means the disk's image. A tag may have moved, or a rebuilt farm may have reused the name.
 func (t *Table) compareImage(ctx context.Context, vm string, d records.Disk, ref catalog.Ref, a nodeapi.Attach) (unsure bool, unlike error) {
 	byName := ref.Name != d.Tag
 	if a.Resume || byName && ref.Digest != "" {
@@ -194,7 +194,7 @@ func (t *Table) checkImagesRemain(ctx context.Context, r records.VM) error {
 }
 
 // awaitImages waits for the images of an attach to become bootable. It holds no claim on the VM, so it delays no other command.
-// It decides nothing but that the time is up: the attach that follows looks each image up as any other does.
+// It binds no image: the attach then looks each one up as usual.
 // It reports whether the attach came before one of its images.
 func (t *Table) awaitImages(ctx context.Context, wanted []wantedDisk, a nodeapi.Attach) (early bool, _ error) {
 	if a.Wait() == 0 || records.CheckName(a.VM) != nil || a.Resume && t.vmNamed(a.VM) != nil {

@@ -16,8 +16,8 @@ import (
 	"swarmboot/internal/platform/vfs"
 )
 
-// This file has the evidence that one run of the node leaves the next, that every client of its disks has a marker.
-// Package clients explains what follows without it.
+// This file keeps the evidence by which one run of the node tells the next that every client of its disks has a marker.
+// Without that evidence, the disks are in doubt: see package clients.
 
 const (
 	// stoppedFile is left by a node that stops with no marker owed.
@@ -56,7 +56,7 @@ func (t *Table) sealOf(run records.Run) *clients.Seal {
 	return &clients.Seal{Path: run.SealPath(t.config.SharedMemory)}
 }
 
-// BeginRun replaces the last run's evidence with this one's. It comes after all sockets, which have the first call on a full host's inodes.
+// BeginRun replaces the last run's evidence with this one's. Call it once all sockets exist, since they need a full host's last inodes more.
 // A seal that was not found may still exist in some other container, so the new one gets a new name.
 func (t *Table) BeginRun() {
 	defer close(t.begun)
@@ -66,7 +66,7 @@ func (t *Table) BeginRun() {
 	var unsealed error
 	if !t.last.sealed || t.last.rebooted {
 		run := records.Run{Boot: process.Boot(), Seal: rand.Text()}
-		_ = t.seal.Break() // no record will name it
+		_ = t.seal.Break() // the new record will not name the old seal
 		t.seal = t.sealOf(run)
 		unsealed = t.dir.Reserve.Do(func() error { return records.SetRun(vfs.OS, t.dir.Path(), run) })
 		if unsealed != nil {
@@ -82,7 +82,7 @@ func (t *Table) BeginRun() {
 	}
 }
 
-// withdrawEvidence must succeed before a client is served whose marker is owed.
+// withdrawEvidence removes every sign that all clients have markers. It must succeed before a client without one is served.
 func (t *Table) withdrawEvidence(ctx context.Context) error {
 	select {
 	case <-t.begun:
@@ -99,16 +99,17 @@ func (t *Table) owesMarker() bool {
 	return slices.ContainsFunc(t.allVMs(), func(v *vm) bool { return v.clients.Unnoted() })
 }
 
-// EndRun must follow StopServing. If the data folder takes no file, the seal stays in its place.
+// EndRun leaves the evidence of a clean stop, unless a marker is owed. It must follow StopServing.
+// If the data folder takes no new file, the seal stays as that evidence.
 func (t *Table) EndRun() error {
 	if t.owesMarker() {
 		return t.seal.Break()
 	}
 	file, err := vfs.OS.OpenFile(t.dir.Path(stoppedFile), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err == nil && errors.Join(file.Close(), vfs.OS.SyncDir(t.dir.Path())) == nil {
-		_ = t.seal.Break() // one that stays says the same
+		_ = t.seal.Break() // a seal that cannot be removed is still true
 	} else {
-		_ = t.seal.Follow(t.owesMarker) // without it, the disks are in doubt
+		_ = t.seal.Follow(t.owesMarker) // if this fails too, the next run has its disks in doubt, which is safe
 	}
 	return nil
 }

@@ -27,7 +27,7 @@ func (t *Table) mend(v *vm) *vm {
 	} else {
 		again = t.restore(t.load(v.record.Name))
 	}
-	if again.unread && !v.unread { // what is known of its life still holds
+	if again.unread && !v.unread { // the record that was read earlier is still valid
 		again.record, again.unread = v.record, false
 	}
 	if again.refused == nil {

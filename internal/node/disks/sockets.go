@@ -23,7 +23,7 @@ func CheckDataPath(data string) error {
 	return nodeapi.CheckSocketPath(filepath.Join(data, datadir.SocketFolder, life.NewName()+".sock"))
 }
 
-// socket is a disk's path for NBD, which no other disk ever has: a QEMU that outlived its disk keeps reconnecting, and
+// socket returns a disk's path for NBD. No other disk ever has that path, because a QEMU that outlived its disk keeps reconnecting, and
 // would write to whatever it found. A kept disk has another, since QEMU spins on a disk that has become read-only.
 func (t *Table) socket(record records.VM, slot int) string {
 	return t.socketPath(record, slot, ".sock", ".kept")
@@ -80,7 +80,7 @@ func (s sockets) renew() (err error) {
 	return err
 }
 
-// leaveFiles keeps the sockets' inodes for the next run, since another program may take any that is free meanwhile.
+// leaveFiles has Close leave the sockets' files. On a full host, another program could otherwise take the inodes that the next run needs.
 func (s sockets) leaveFiles() {
 	for _, listener := range s {
 		listener.LeaveFile()

@@ -18,15 +18,15 @@ import (
 
 var errDetaching = errors.New("it is being detached")
 
-// detaching reports whether a disk is out of service only for the step that ends or moves it, which is no fault to report.
+// detaching reports whether a disk is unserved only because a step is deleting it or moving its sockets. That is not reported as a fault.
 func (v *vm) detaching() bool { return errors.Is(v.refused, errDetaching) }
 
-// facts describes a disk, or its absence, to the rules.
+// facts describes a disk to package life, or returns nil if there is none.
 func (t *Table) facts(v *vm) *life.Disk {
 	if v == nil {
 		return nil
 	}
-	writing := v.clients.Writing() // before the overlay, since a connection stays until its writes have landed
+	writing := v.clients.Writing() // read before the overlay's state, so that a write which lands in between is not missed
 	return &life.Disk{
 		State: v.record.State, VM: v.record.Name, User: v.record.User, Refused: v.usable(), Unread: v.unread,
 		Written: v.refused == nil && (writing || v.disk.Written()), InUse: len(v.clients.List()) > 0,
@@ -34,7 +34,7 @@ func (t *Table) facts(v *vm) *life.Disk {
 	}
 }
 
-const fileTimeLag = 20 * time.Millisecond // behind the clock, at most
+const fileTimeLag = 20 * time.Millisecond // the most by which a file's time lags the clock
 
 // unclaimed reports whether the disk was kept and then resumed, and no process has used it since.
 func (v *vm) unclaimed() bool {
@@ -76,13 +76,13 @@ func (t *Table) take(v *vm, step life.Step) (*vm, error) {
 		return nil, t.discard(v)
 	case life.Change:
 		record := v.recordAfter(step)
-		if v.record.Unsynced() && !record.Unsynced() { // before the record says that it can be trusted
+		if v.record.Unsynced() && !record.Unsynced() { // the data must be durable before the record says so
 			if err := t.dir.VMReserve.Do(v.disk.MakeDurable); err != nil {
 				return v, fmt.Errorf("syncing the disk of VM %s: %w", record.Name, err)
 			}
 		}
 		resumes := v.record.Kept && !record.Kept
-		if resumes { // no use of the kept disk may pass for one of the resumed disk; see unclaimed
+		if resumes { // every use of the kept disk must be clearly earlier than Resumed; see unclaimed
 			v.clients.Close()
 			time.Sleep(fileTimeLag + time.Millisecond)
 			record.Resumed = time.Now()
@@ -127,7 +127,7 @@ func (t *Table) adopt(v *vm, record records.VM) (*vm, error) {
 	return v, closeErr
 }
 
-// fallBack adopts a record that spares a disk, even if it cannot be saved.
+// fallBack adopts a record that preserves a disk, even if the record cannot be saved. In that case saveAgain retries the save.
 func (t *Table) fallBack(v *vm, record records.VM) *vm {
 	saveErr := t.save(record)
 	v, closeErr := t.adopt(v, record)

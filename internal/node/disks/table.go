@@ -112,7 +112,7 @@ func (t *Table) StopServing() error {
 	for i, v := range vms {
 		all.Go(func() {
 			if v.disk != nil {
-				_ = v.disk.Flush() // most of the wait is then over before the guest pauses; close reports a failure
+				_ = v.disk.Flush() // this shortens the guest's pause; close reports any failure
 			}
 			v.sockets.leaveFiles()
 			errs[i] = v.close()

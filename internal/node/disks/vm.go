@@ -26,8 +26,8 @@ import (
 	"swarmboot/internal/platform/vfs"
 )
 
-// vm is a VM's disks, all served or all refused. They have one life, one set of clients and one overlay, so the rest of this package
-// calls them the VM's disk. It does not change once it is in Table.vms.
+// vm is an entry of the table: a VM's disks, which are all served or all refused.
+// It is never changed once it is in Table.vms.
 type vm struct {
 	record  records.VM
 	unread  bool // the record cannot be read, and only its Name and User are set
@@ -79,7 +79,7 @@ func (t *Table) findVMs(past clients.Past) error {
 func (t *Table) load(name string) *vm {
 	record, err := t.folders.Load(name)
 	if err != nil {
-		v := t.refuse(records.VM{Name: name, User: new(os.Geteuid())}, err) // it may be anybody's, so it is left to an operator
+		v := t.refuse(records.VM{Name: name, User: new(os.Geteuid())}, err) // its owner is unknown, so only an operator may delete it
 		v.unread = true
 		return v
 	}
@@ -109,7 +109,7 @@ func (t *Table) unserved(record records.VM, listeners sockets) *vm {
 		files = vfs.WithoutSyncs(files)
 	}
 	past := t.past
-	if last := t.vmNamed(record.Name); last != nil && last.clients.Unnoted() { // what it owed goes with it
+	if last := t.vmNamed(record.Name); last != nil && last.clients.Unnoted() { // the markers that the old set owed are lost with it
 		past = clients.MaybeUnnoted
 	}
 	known := clients.Load(files, t.folders.Clients(record.Name), past, t.v1Namespace(), t.log.With("vm", record.Name))
@@ -141,7 +141,7 @@ func (t *Table) restoreVMs(heartbeat health.Heartbeat, stopped bool) {
 				if err := t.save(found.record); err != nil {
 					t.log.Warn("another restart may shorten a disk's time to live", "vm", v.record.Name, "err", err)
 				}
-				_ = t.folders.Renew(v.record.Name, t.config.Started) // the save has set a later time
+				_ = t.folders.Renew(v.record.Name, t.config.Started) // Load goes by the file's time, which the save has just advanced
 			}
 			t.setVM(v.record.Name, t.restore(&found))
 		})
@@ -225,7 +225,8 @@ func (t *Table) admit(ctx context.Context, v *vm, peer net.Conn, meter *boot.Met
 	})
 }
 
-// checkFence goes by the latest record, since an attach moves the fence and keeps the sockets.
+// checkFence refuses a process that started before the disk's fence, unless it is already a client.
+// It checks the latest record too, since an attach can move the fence without serving the disk anew.
 func (t *Table) checkFence(v *vm, id process.ID) error {
 	fenced := v.record.Fenced(id) || cmp.Or(t.vmNamed(v.record.Name), v).record.Fenced(id)
 	if fenced && !slices.ContainsFunc(v.clients.List(), func(c clients.Client) bool { return c.PID == id.PID }) {

@@ -70,7 +70,8 @@ func (h Host) Attach(d *Disk, unlike error, a nodeapi.Attach, caller nodeapi.Cal
 	return change(d.newTenancy(a)), nil
 }
 
-// newTenancy gives the disk a new ID, since a retry looks like a repeat, and the time to live that the request asks for.
+// newTenancy gives the disk a new ID, and the time to live that the request asks for.
+// Even a repeated attach gets one, since it may be the retry of a job whose clean-up is still to come.
 func (d *Disk) newTenancy(a nodeapi.Attach) State {
 	next := d.withTTL(a.Lifetime)
 	next.ID = NewName()
@@ -88,7 +89,7 @@ func (h Host) make(a nodeapi.Attach, caller nodeapi.Caller) Step {
 	}
 	if a.UntilExit {
 		s.Job = &Job{Process: caller.Process, KeepOnFailure: a.KeepOnFailure}
-		if !a.KeepOnFailure && caller.Process.Boot != "" && h.Mounting != "" { // without those, a loss would go unnoticed
+		if !a.KeepOnFailure && caller.Process.Boot != "" && h.Mounting != "" { // both are needed to notice that unsynced writes were lost
 			s.Job.Unsynced, s.Job.Mounting = true, h.Mounting
 		}
 	}
@@ -110,7 +111,7 @@ func (d *Disk) resume(a nodeapi.Attach, caller nodeapi.Caller) Step {
 	return step
 }
 
-// Start decides a job's word that it has begun. d is nil if the VM has no disk.
+// Start decides a job's report that it has begun. d is nil if the VM has no disk.
 func Start(d *Disk, caller nodeapi.Caller) (Step, error) {
 	switch {
 	case d != nil && d.Unread:
@@ -149,9 +150,9 @@ func Detach(d *Disk, r nodeapi.Detach, caller nodeapi.Caller) (step Step, err er
 		return Step{}, nil
 	case r.Keep && d.Refused != nil:
 		return Step{}, d.Refused
-	case r.Keep: // also under a job, whose own commands may ask for it
+	case r.Keep: // allowed while a job holds the disk, since the job's own commands may ask for it
 		next := d.withTTL(r.Lifetime)
-		if r.ID != "" && d.KeptTTL != nil && d.KeptTTLFrom == Default && next.TTL == *d.KeptTTL { // it undoes a resume, so a default stays one
+		if r.ID != "" && d.KeptTTL != nil && d.KeptTTLFrom == Default && next.TTL == *d.KeptTTL { // this keep undoes a resume, so the time to live counts as a default again
 			next.TTLFrom = Default
 		}
 		step = next.keep(r.Force && d.InUse || d.InDoubt)
@@ -186,7 +187,7 @@ func (s State) JobEnded(outcome nodeapi.Outcome) Step {
 	}
 }
 
-// JobVanished decides what becomes of the disk of a job that has gone without a word.
+// JobVanished decides what becomes of the disk of a job whose process ended without reporting an outcome.
 func (s State) JobVanished() Step {
 	if s.Job.Pending {
 		return s.JobEnded(nodeapi.JobNotStarted)

@@ -13,7 +13,7 @@ import (
 
 // State is the part of a disk's record that changes. A disk is kept, or has a job, or else is attached.
 type State struct {
-	// ID names the tenancy, which each attach begins, so that a late clean-up never finds a retry's disk.
+	// ID names the tenancy. Each attach begins a new one, so that a late clean-up cannot detach the disk of a retry.
 	ID string `json:"id"`
 	// Socket names the disk's sockets. QEMU reconnects for ever, so whoever loses a disk must also lose its socket.
 	Socket string `json:"socket"`
@@ -44,7 +44,7 @@ type Job struct {
 	// Unsynced marks a disk that cannot outlive the job, and so the host's power. Its writes are synced only if someone keeps it.
 	// See journal/unsynced-disks.md.
 	Unsynced bool `json:"unsynced,omitempty"`
-	// Mounting is that of the file system in whose memory an unsynced disk's writes are.
+	// Mounting identifies the mounting of the file system whose page cache has an unsynced disk's writes.
 	Mounting string `json:"mounting,omitempty"`
 	// HostPID is only in records from before Process had a namespace. It says that the PID is of the host's own.
 	HostPID bool `json:"host_pid,omitempty"`
@@ -94,12 +94,12 @@ func (s State) Lost(boot, mounting string) bool {
 	return s.Unsynced() && (s.Job.Process.Boot != boot || s.Job.Mounting != mounting)
 }
 
-// wasKept reports whether the disk is kept, or only lent to a job.
+// wasKept reports whether the disk is kept, or was until its job resumed it.
 func (s State) wasKept() bool {
 	return s.Kept || s.Job != nil && s.Job.Found != nil && s.Job.Found.Kept
 }
 
-// keep ends the tenancy and leaves the disk. cutOff says that a process may lose it against its will.
+// keep ends the tenancy and keeps the disk. cutOff says that a process may still be using it, so that it needs a new socket.
 func (s State) keep(cutOff bool) Step {
 	if s.Job != nil || cutOff && !s.Kept {
 		s.Socket = NewName()
@@ -108,7 +108,7 @@ func (s State) keep(cutOff bool) Step {
 	return change(s)
 }
 
-// end ends the tenancy, and with it any disk that nobody asked to keep.
+// end ends the tenancy, and deletes the disk unless it was kept.
 func (s State) end() Step {
 	if s.wasKept() {
 		return s.keep(false)

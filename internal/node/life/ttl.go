@@ -11,7 +11,7 @@ type Source string
 
 // The sources. Older records have none, and so count as chosen.
 const (
-	Chosen  Source = ""        // for this disk, so no default changes it
+	Chosen  Source = ""        // it was given for this disk, so no default changes it
 	Default Source = "default" // another default may lengthen it, and it spares a disk that a VM may still want
 	Unset   Source = "unset"
 )
@@ -39,7 +39,7 @@ func duration(seconds float64) time.Duration {
 func outlasts(a, b time.Duration) bool { return b != 0 && (a == 0 || a > b) }
 
 // Expiry is when the time to live of a disk that nobody has used since lastUse ends, or the zero time.
-// A default is not a word about this disk, so it spares an attached one that a guest has used: that VM may only be shut off.
+// A default was not chosen for this disk, so it does not apply to an attached one that a guest has used: that VM may only be shut off.
 func (s State) Expiry(lastUse time.Time, hadGuest bool) time.Time {
 	if s.TTL == 0 || s.Job != nil || s.TTLFrom == Default && !s.Kept && hadGuest {
 		return time.Time{}

@@ -13,7 +13,8 @@ import (
 // guestTimeout bounds how long a guest's new file waits for the node to use what it has freed.
 const guestTimeout = time.Second
 
-// ForGuests returns a view of disk whose new files take neither what the node has freed for itself, nor what its half of the reserve lacks.
+// ForGuests returns a view of disk for the files that guests' requests make. A new file there cannot take an inode
+// that the node has just freed for a record, or that the node's half of the reserve is short of.
 func (r *Reserve) ForGuests(disk vfs.FS) vfs.FS { return guestFiles{disk, r} }
 
 type guestFiles struct {
@@ -37,7 +38,8 @@ func (g guestFiles) MkdirAll(path string, perm fs.FileMode) error {
 	return g.FS.MkdirAll(path, perm)
 }
 
-// giveWay fails for a path that is not there if the reserve could make no file either, since trying might take an inode freed just now.
+// giveWay first refills the node's half of the reserve. If that fails for lack of an inode, it refuses a path that does not exist,
+// since creating the file could take an inode that the node frees a moment later.
 func (g guestFiles) giveWay(path string) error {
 	err := g.reserve.refillTo(nodesParts)
 	for began := time.Now(); errors.Is(err, errSpending) && time.Since(began) < guestTimeout; err = g.reserve.refillTo(nodesParts) {

@@ -13,7 +13,7 @@ import (
 	"swarmboot/internal/platform/vfs"
 )
 
-// A record takes one block and one inode. The reserve is given up in parts, because another writer may snatch what is freed.
+// A record takes one block and one inode. The reserve is freed in parts, because another writer may take a part before the node can use it.
 const (
 	reserveParts = 16
 	reservePart  = 64 << 10
@@ -92,7 +92,8 @@ func (r *Reserve) writePart() error {
 	return nil
 }
 
-// holdMetadata has a part hold room for names and inodes too. btrfs keeps that apart from data's, along with extended attributes.
+// holdMetadata makes a part reserve space for names and inodes too. btrfs allocates that space apart from data,
+// and keeps extended attributes in it, so the part gets some large ones.
 func holdMetadata(path string) {
 	const attributes, attributeSize = 128, 3900 // fits the smallest tree node
 	var system unix.Statfs_t
@@ -114,7 +115,7 @@ func (r *Reserve) Do(operation func() error) error {
 	return r.repeat(operation, err, 0)
 }
 
-// DoForGuest is Do for the files that a guest's use of its disk makes. They keep what they take, so they leave half for the node's records.
+// DoForGuest is Do for the files that a guest's requests make. Those never give the space back, so they may use only half of the reserve.
 func (r *Reserve) DoForGuest(operation func() error) error {
 	return r.repeat(operation, operation(), nodesParts)
 }

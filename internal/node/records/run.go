@@ -23,18 +23,18 @@ type Run struct {
 // SealPath is where the run has its seal, in a folder such as SharedMemory.
 func (r Run) SealPath(folder string) string { return filepath.Join(folder, "swarmboot-"+r.Seal) }
 
-// LastRun returns the zero value if the record is missing or damaged, which is no evidence of anything.
+// LastRun returns what SetRun recorded, or the zero value if the record is missing or damaged.
 func LastRun(disk vfs.FS, data string) Run {
 	run, _ := statefile.Read[Run](disk, filepath.Join(data, runFile), version)
 	return run
 }
 
-// SetRun is durable.
+// SetRun durably records the present run.
 func SetRun(disk vfs.FS, data string, run Run) error {
 	return statefile.Write(disk, filepath.Join(data, runFile), version, run)
 }
 
-// DropRun removes a record that could not be replaced, so that it does not speak for a later run.
+// DropRun removes a record that could not be replaced, so that the next run does not take it for this one's.
 func DropRun(disk vfs.FS, data string) error {
 	err := disk.Remove(filepath.Join(data, runFile))
 	if errors.Is(err, fs.ErrNotExist) {

@@ -43,14 +43,14 @@ type VM struct {
 // Since is when the disk's latest guest got it.
 func (vm VM) Since() time.Time { return cmp.Or(vm.Resumed, vm.Attached) }
 
-// unsyncedVersion is that of an unsynced disk's record, so that a release that would serve it after a power loss refuses it.
+// unsyncedVersion marks an unsynced disk's record. Releases that do not know it refuse the disk, and so cannot serve it after a power loss.
 const unsyncedVersion = 2
 
-// severalVersion is that of a VM with several disks, so that a release that would serve only the first, and let gc take the others'
-// images, refuses it.
+// severalVersion marks a VM with several disks. Releases that do not know it refuse the VM. They would otherwise serve only
+// the first disk, and let gc free the others' images.
 const severalVersion = 3
 
-// fencedVersion is that of a disk with a fence, so that a release that would let an earlier disk's guest in refuses it.
+// fencedVersion marks a disk with a fence. Releases that do not know it refuse the disk, and so cannot let an earlier disk's guest in.
 const fencedVersion = 4
 
 func (vm VM) version() int {
@@ -101,7 +101,7 @@ func OpenVMs(disk vfs.FS, dir string) (*VMs, []string, error) {
 	if err := disk.MkdirAll(dir, 0o700); err != nil {
 		return nil, nil, err
 	}
-	// A dead node's last rename may not be durable yet, and we are about to vouch for it.
+	// A killed node's last rename may not be durable yet, and this run is about to rely on it.
 	if err := errors.Join(disk.SyncDir(dir), disk.SyncDir(filepath.Dir(dir))); err != nil {
 		return nil, nil, err
 	}

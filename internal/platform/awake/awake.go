@@ -15,7 +15,7 @@ import (
 	"swarmboot/internal/platform/retry"
 )
 
-// Guests are busy from 500 requests a second. Below that, wake-ups take under a twentieth of their time.
+// Guests count as busy from 500 requests a second. Below that, wake-ups take under a twentieth of their time.
 // The period is also the longest that processors stay awake for nothing.
 const busyRequests, period = 50, 100 * time.Millisecond
 
@@ -64,7 +64,7 @@ func (s *SleepInhibitor) Run(ctx context.Context, hold func() (io.Closer, error)
 		}
 		held.Close()
 		select {
-		case <-s.enough: // from a period that is over
+		case <-s.enough: // drop a token from a period that is over
 		default:
 		}
 	}

@@ -50,15 +50,15 @@ func (n *names) addresses(ctx context.Context, host string) ([]string, error) {
 		}
 		answer <- outcome[[]string]{found, err}
 	}()
-	var impatient <-chan time.Time
+	var headStartOver <-chan time.Time
 	last, known := n.known.Load(host)
 	if known {
-		impatient = time.After(headStart)
+		headStartOver = time.After(headStart)
 	}
 	select {
 	case <-ctx.Done():
 		return nil, &net.DNSError{UnwrapErr: ctx.Err(), Err: "no name server has answered", Name: host}
-	case <-impatient:
+	case <-headStartOver:
 	case fresh := <-answer:
 		if failure, ok := errors.AsType[*net.DNSError](fresh.err); !known || !ok || failure.IsNotFound {
 			return fresh.value, fresh.err

@@ -68,7 +68,7 @@ func procIsOurs() bool {
 	return err == nil && self.PID == os.Getpid()
 }
 
-// signal never hits a successor that has the same PID.
+// signal sends a signal to the process, and never to a later one that has the same PID.
 func (id ID) signal(s syscall.Signal) error {
 	p, err := os.FindProcess(id.PID) // holds on to the process
 	if err != nil {

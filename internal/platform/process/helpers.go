@@ -18,7 +18,7 @@ import (
 // Run's child, so one of them survives a KILL to Run with its process group, or to Run with its children.
 const (
 	guardName      = "job-guard"
-	supervisorName = "job-keeper"
+	supervisorName = "job-keeper" // users see these names in ps
 	thisProgram    = "/proc/self/exe"
 	// oneProcessor is added to the helpers' environment, and not to the command's. It spares them threads that they never use.
 	oneProcessor = "GOMAXPROCS=1"
@@ -59,7 +59,7 @@ type supervisorOrder struct {
 // report is a message to Run. The first says that the command has started, or why not, and the second how it ended.
 type report struct {
 	Failure string
-	Passing bool // the failure is the host's, for now
+	Passing bool // the host is short of a resource, so a retry may succeed
 	Code    int
 	// Adopter is the supervisor's PID if the command has left processes behind. They run on until Run orders their end.
 	Adopter int

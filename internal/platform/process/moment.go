@@ -22,5 +22,5 @@ func Now() Moment {
 	return Moment{Boot(), uint64(time.Duration(uptime.Nano()) / Tick)}
 }
 
-// StartedAfter holds only on evidence, so not for a process that started in the same tick, or that /proc hides.
+// StartedAfter reports whether the process is known to have started after m. It is false if that was in the same tick, or if /proc hides it.
 func (id ID) StartedAfter(m Moment) bool { return !agree(id.Boot, m.Boot) || id.Start > m.Ticks }

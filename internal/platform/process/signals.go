@@ -58,7 +58,7 @@ func (late lateSignals) take(signals signalSet) (had signalSet) {
 	return had
 }
 
-// catch leaves alone a signal that is ignored, as under nohup, so that the command inherits that.
+// catch starts to receive the signals that are passed on. One that is ignored, as under nohup, stays so, and the command inherits that.
 func catch() chan os.Signal {
 	signals := make(chan os.Signal, 4*len(passedOn))
 	for _, s := range passedOn {

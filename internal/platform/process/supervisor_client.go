@@ -56,14 +56,14 @@ func startSupervisor(cmd *exec.Cmd, hooks Hooks) (*supervisorClient, error) {
 	if err != nil {
 		return nil, retry.Later(errors.Join(err, line.Close()))
 	}
-	k := &supervisorClient{orders: gob.NewEncoder(line), ended: make(chan ending, 1)}
-	_ = k.orders.Encode(startOrder{cmd.Path, cmd.Args, cmd.Environ()}) // if the supervisor has died, await finds out
-	go func() { k.ended <- k.await(guard, line, hooks) }()
-	return k, nil
+	c := &supervisorClient{orders: gob.NewEncoder(line), ended: make(chan ending, 1)}
+	_ = c.orders.Encode(startOrder{cmd.Path, cmd.Args, cmd.Environ()}) // if the supervisor has died, await finds out
+	go func() { c.ended <- c.await(guard, line, hooks) }()
+	return c, nil
 }
 
 // await returns once both helpers have gone.
-func (k *supervisorClient) await(guard *exec.Cmd, line *os.File, hooks Hooks) ending {
+func (c *supervisorClient) await(guard *exec.Cmd, line *os.File, hooks Hooks) ending {
 	defer line.Close()
 	id := Of(guard.Process.Pid)
 	reports := gob.NewDecoder(line)
@@ -76,7 +76,7 @@ func (k *supervisorClient) await(guard *exec.Cmd, line *os.File, hooks Hooks) en
 	if endErr == nil && failIfStopped(end.Code, end.Signals) == 0 {
 		hooks.Succeeded(end.leftovers)
 	}
-	k.send(supervisorOrder{EndLeftovers: true})
+	c.send(supervisorOrder{EndLeftovers: true})
 	_, _ = io.Copy(io.Discard, line) // a reset is as good as an end
 	guardErr := guard.Wait()
 	if guardErr != nil { // both may have been killed
@@ -106,8 +106,8 @@ func (r report) leftovers() []ID {
 	return descendantsOf(r.Adopter, 0)
 }
 
-func (k *supervisorClient) send(order supervisorOrder) {
-	k.sending.Lock()
-	defer k.sending.Unlock()
-	_ = k.orders.Encode(order) // the job may just have ended
+func (c *supervisorClient) send(order supervisorOrder) {
+	c.sending.Lock()
+	defer c.sending.Unlock()
+	_ = c.orders.Encode(order) // the job may just have ended
 }

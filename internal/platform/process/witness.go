@@ -7,8 +7,10 @@ import (
 	"strings"
 )
 
-// witness is an idle process in our group that is not this program, so a sender that picks processes by their program misses it
-// as it misses the command. It has the signals blocked, and they stay pending. Its word alone proves nothing, since it is our child.
+// witness tells a signal to the whole process group from one that was sent to every process of this program, as by pkill.
+// The supervisor gets both kinds. The witness is an idle process of another program in the group, so like the command it gets only the first.
+// It has the signals blocked, so they stay pending and show in /proc. Its evidence counts only with the supervisor's,
+// since a sender may also signal just this process and its children.
 type witness struct {
 	idler *exec.Cmd // nil if none can be started
 	got   lateSignals
@@ -16,7 +18,7 @@ type witness struct {
 
 func newWitness() *witness { return &witness{idler: startIdler(), got: lateSignals{}} }
 
-// missed returns those of the signals that the witness has not just had. Without an idler, the supervisor's word has to do.
+// missed returns those of the signals that the witness has not just had. Without an idler it returns none, and the supervisor decides alone.
 func (w *witness) missed(signals signalSet) signalSet {
 	if w.idler == nil {
 		return 0
@@ -25,7 +27,7 @@ func (w *witness) missed(signals signalSet) signalSet {
 	return signals &^ w.got.take(signals)
 }
 
-// look gives the pending signals a time, so it must be called every orderDelay. Only a new process has none pending.
+// look notes when the pending signals came, so it must be called every orderDelay. They cannot be cleared, so it replaces the idler.
 func (w *witness) look() {
 	if w.idler != nil && w.pending() == 0 && Of(w.idler.Process.Pid).Alive() {
 		return

@@ -23,7 +23,7 @@
 //   - Only durable pieces are advertised, so a power loss does not make the host's advertisements false.
 //   - A segment whose sync has failed is discarded. The kernel may have dropped its pages, and a second sync would not report that.
 //   - Put never waits for the disk. When the disk falls behind, [Cache.Congested] asks prefetch to pause, and then pieces are dropped.
-//   - A read that overruns its timeout is abandoned, and no other read goes to the disk until it has returned.
+//   - A read that overruns its timeout is abandoned, and no other Get goes to the disk until it has returned.
 //     So a hung disk holds a bounded number of threads and buffers.
 //   - The writer makes room before each write, so the files stay within Config.Limit and the index within Config.MaxPieces.
 //     If it cannot durably delete a segment, it writes nothing more until it can.

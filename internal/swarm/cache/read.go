@@ -35,7 +35,7 @@ func (c *Cache) get(name piece.Name, buf []byte, wait bool) ([]byte, bool) {
 	if !ok {
 		return nil, false
 	}
-	stored := c.readPatiently(e, wait)
+	stored := c.readWithTimeout(e, wait)
 	if stored == nil {
 		return nil, false
 	}
@@ -74,7 +74,7 @@ func (c *Cache) Recheck(name piece.Name) {
 			c.remove(e, &c.stats.Damaged)
 		}
 	} else if written {
-		if stored := c.readPatiently(e, true); stored != nil {
+		if stored := c.readWithTimeout(e, true); stored != nil {
 			e.sealed = false
 			c.check(e, stored)
 		}
@@ -123,10 +123,10 @@ func (c *Cache) read(e found, wait bool) []byte {
 	return nil
 }
 
-// readPatiently returns e's unchecked bytes, or nil if the disk fails or is too slow.
+// readWithTimeout returns e's unchecked bytes, or nil if the disk fails or is too slow.
 // The read has a goroutine and a buffer of its own, because it may finish long after the caller has left.
 // That holds also if it is not to wait: the kernel may start to read ahead, and sleep on the device's queue.
-func (c *Cache) readPatiently(e found, wait bool) []byte {
+func (c *Cache) readWithTimeout(e found, wait bool) []byte {
 	c.mu.Lock()
 	stalled := c.overdue > 0
 	c.mu.Unlock()
