@@ -158,7 +158,7 @@ func (o *Origin) takePulses(v *visit, messages originapi.Messages) {
 			if checkStates(pulse.Report.Drain, pulse.Report.Stock) != nil {
 				return // likewise
 			}
-			o.roster.SetReport(v.Self.Addr, *pulse.Report)
+			o.roster.SetReport(v.Self.Addr, v.number, *pulse.Report)
 		}
 		if pulse.Reply != nil {
 			v.take(pulse.Reply)

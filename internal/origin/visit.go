@@ -14,6 +14,7 @@ import (
 // A visit is one check-in.
 type visit struct {
 	originapi.Hello
+	number   uint64 // higher for a later visit
 	from     string // the IP address that it came from
 	end      func()
 	ended    <-chan struct{}

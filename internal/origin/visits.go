@@ -12,6 +12,7 @@ import (
 // visits knows the hosts that are checked in, by their IDs. The roster knows them by their addresses.
 type visits struct {
 	mu     sync.Mutex
+	begun  uint64
 	open   map[*visit]bool
 	named  map[string][]*visit // by ID, and also by address
 	cloned map[string]bool     // IDs that two hosts have shown
@@ -32,6 +33,8 @@ func (all *visits) begin(v *visit) (clash bool, err error) {
 	if all.cloned[id] {
 		return false, originapi.ErrCloned
 	}
+	all.begun++
+	v.number = all.begun
 	all.open[v], all.named[id], all.named[addr] = true, append(all.named[id], v), append(all.named[addr], v)
 	return severalHosts(all.named[addr]), nil
 }

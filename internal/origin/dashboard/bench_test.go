@@ -25,7 +25,7 @@ func BenchmarkSample(b *testing.B) {
 	report := originapi.Report{Started: time.Now(), VMs: []originapi.VM{{Name: "a", Booting: true}, {Name: "b", Booting: true}}}
 	for b.Loop() {
 		for _, addr := range addrs {
-			f.SetReport(addr, report)
+			f.SetReport(addr, 1, report)
 		}
 		w.sample()
 	}

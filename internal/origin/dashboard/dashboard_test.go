@@ -71,7 +71,7 @@ func (f *fixture) report(host int, report originapi.Report) {
 	if report.Started.IsZero() {
 		report.Started = f.started
 	}
-	f.SetReport(addr(host), report)
+	f.SetReport(addr(host), 1, report)
 	time.Sleep(Period)
 }
 

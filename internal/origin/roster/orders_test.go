@@ -57,7 +57,7 @@ func TestAnOrderThatAHostHasForgottenIsPassedOnAgain(t *testing.T) {
 			r.Warm(originapi.WarmOrder{ID: fmt.Sprint(i)})
 			report.Warmed[fmt.Sprint(i)] = originapi.WarmOutcome{State: originapi.WarmPending}
 		}
-		r.SetReport("host:1", report)
+		r.SetReport("host:1", 1, report)
 		after(remindPause + time.Second)
 		r.Warm(waited)
 		r.Warm(waited)
@@ -80,7 +80,7 @@ func TestProgressCountsOnlyThisOrderAndHostsInService(t *testing.T) {
 		if err := r.Join(originapi.Hello{Self: grid.Member{Addr: addr}}); err != nil {
 			t.Fatal(err)
 		}
-		r.SetReport(addr, report)
+		r.SetReport(addr, 1, report)
 	}
 	r.Leave("down:1")
 	want := map[string]originapi.WarmOutcome{"done:1": done, "earlier:1": {State: originapi.WarmPending}, "down:1": {}, "drained:1": {}}

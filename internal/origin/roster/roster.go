@@ -44,9 +44,10 @@ type Host struct {
 
 type entry struct {
 	Host
-	checkIns int         // open now; after a restart the old one may outlast the new one's start
-	busy     bool        // it is up, and says that its guests are
-	expiry   *time.Timer // runs while the host is Down
+	checkIns   int         // open now; after a restart the old one may outlast the new one's start
+	reportedOn uint64      // the check-in that brought Report
+	busy       bool        // it is up, and says that its guests are
+	expiry     *time.Timer // runs while the host is Down
 	// weightChanges keeps a faulty host from having its row deal its shares over and over.
 	weightChanges *rate.Limiter
 }
@@ -190,17 +191,17 @@ func (r *Roster) Up(addr string) bool {
 	return r.hosts[addr] != nil && !r.hosts[addr].Down
 }
 
-// SetReport keeps the latest report of a host that has joined and not left.
-func (r *Roster) SetReport(addr string, report originapi.Report) {
+// SetReport keeps the latest report of a host that has joined and not left. checkIn is higher for a check-in that began later.
+func (r *Roster) SetReport(addr string, checkIn uint64, report originapi.Report) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	e := r.hosts[addr]
 	// A check-in that the host has given up may still deliver old reports, as after a pause of the origin.
-	// Within one check-in they are in order, even if the host's clock is set back.
-	if e.checkIns > 1 && report.Started.Equal(e.Report.Started) && report.Dated.Before(e.Report.Dated) {
+	// Their dates cannot show that, since the host's clock may have been set back.
+	if checkIn < e.reportedOn && report.Started.Equal(e.Report.Started) {
 		return
 	}
-	e.Report, e.Reported = report, time.Now()
+	e.Report, e.Reported, e.reportedOn = report, time.Now(), checkIn
 	r.setBusy(e, report.Busy)
 	if (e.Mbit != report.Mbit || e.Stock != report.Stock) && e.weightChanges.Allow() { // otherwise a later report brings it again
 		e.Mbit, e.Stock = report.Mbit, report.Stock

@@ -113,7 +113,7 @@ func TestAHostCannotKeepChangingItsSpeed(t *testing.T) {
 		after(2 * settle)
 		changes := 0
 		for second := range 100 {
-			r.SetReport("a:1", originapi.Report{Mbit: 100 + second})
+			r.SetReport("a:1", 1, originapi.Report{Mbit: 100 + second})
 			changes += len(after(time.Second))
 		}
 		if changes != 9 {
@@ -147,17 +147,19 @@ func TestAnAbandonedCheckInDoesNotTakeBackANewerReport(t *testing.T) {
 	r := New()
 	defer r.Close()
 	hello := originapi.Hello{Self: grid.Member{Addr: "a:1"}}
-	expect := func(what string, started, dated int64, kept bool) {
+	expect := func(what string, checkIn uint64, started, dated int64, kept bool) {
 		t.Helper()
-		r.SetReport("a:1", originapi.Report{Started: time.Unix(started, 0), Dated: time.Unix(dated, 0)})
+		r.SetReport("a:1", checkIn, originapi.Report{Started: time.Unix(started, 0), Dated: time.Unix(dated, 0)})
 		if got := r.Hosts()[0].Report.Dated.Unix(); (got == dated) != kept {
 			t.Errorf("after %s, the roster has the one dated %d", what, got)
 		}
 	}
 	must.Pass(t, r.Join(hello), r.Join(hello))
-	expect("the first report", 10, 50, true)
-	expect("an older report", 10, 40, false)
-	expect("a report of another run", 5, 30, true)
+	expect("the first report", 2, 10, 50, true)
+	expect("an older report", 1, 10, 40, false)
+	expect("a report by a clock that was set back, while the old check-in lasts", 2, 10, 35, true)
+	expect("an older report from before the clock was set back", 1, 10, 45, false)
+	expect("a report of another run", 1, 5, 30, true)
 	r.Leave("a:1")
-	expect("a report by a clock that was set back", 5, 20, true)
+	expect("a report by a clock that was set back", 1, 5, 20, true)
 }

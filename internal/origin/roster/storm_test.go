@@ -20,7 +20,7 @@ func TestAStormLastsWhileAnyHostIsBusyButAFewCannotHoldTheFarmForEver(t *testing
 		}
 		say := func(busy bool, hosts ...int) {
 			for _, host := range hosts {
-				r.SetReport(addr(host), originapi.Report{Busy: busy})
+				r.SetReport(addr(host), 1, originapi.Report{Busy: busy})
 			}
 		}
 		after, on := listen(t, r), false
