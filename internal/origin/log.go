@@ -47,6 +47,7 @@ type membership struct {
 
 	reporting    *semaphore.Weighted             // held from reading the catalogue's News until they are logged
 	shown        atomic.Pointer[catalog.Receipt] // a host's or its own, of a change that this member lacked
+	alone        loneAnswers
 	freeingUntil atomic.Pointer[time.Time]
 }
 

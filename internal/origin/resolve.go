@@ -73,6 +73,8 @@ func (o *Origin) lookUpAnyhow(ctx context.Context, q originapi.Confirmation) (or
 		if proposal, unlogged := o.notice(ctx, q.Name); unlogged {
 			return originapi.Answer{Record: proposal, Unconfirmed: true}, nil
 		}
+	} else if record.Name != q.Name {
+		o.prepareLoneAnswer(ctx, q.Name)
 	}
 	timeout := nameTimeout
 	if record.Name != q.Name && o.votes() {

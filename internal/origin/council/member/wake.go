@@ -8,9 +8,10 @@ import (
 
 // waking is a member's state on its way to a seat.
 type waking struct {
-	wakes   int
-	sleptAt time.Duration
-	forcing string // the address that the operator has said is off, until a new epoch leaves it out
+	wakes      int
+	superseded bool // see Status
+	sleptAt    time.Duration
+	forcing    string // the address that the operator has said is off, until a new epoch leaves it out
 	// withheldUntil is the version that must be durable before others may take a log that it has founded.
 	withheldUntil uint64
 	foundAt       time.Duration // when it may try a founding again
@@ -101,7 +102,7 @@ func (m *Member) considerLogs() {
 	case len(better) > 0:
 		if i := slices.IndexFunc(better, func(a answer) bool { return a.From.Head.Era != m.state.Era || m.state.lone() }); i >= 0 {
 			m.config.Logger.Warn("giving way to another member's log", "member", better[i].addr)
-			m.peers = including(m.peers, better[i].addr)
+			m.peers, m.superseded = including(m.peers, better[i].addr), m.superseded || m.state.lone()
 			m.sleep()
 		}
 	case !m.log.exists() || m.state.lone():

@@ -1,0 +1,43 @@
+package origin
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/test/must"
+	"swarmboot/test/slow"
+)
+
+func TestAnOriginOnASnapshotFromItsLoneDaysWaitsForCallsAndThenOwnsUp(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	r, ctx := newRig(t, 1), t.Context()
+	first := r.origins[0]
+	r.publishTagged("rc1", numbered(1), "latest", "stable", "unused")
+	snapshot := r.backup()[0]
+	must.Get(r.client(keys.Reader).Resolve(ctx, catalog.Ref{Name: "latest"}))
+	second := r.add(false)
+	r.listPeers()
+	r.start()
+	r.publishTagged("rc2", numbered(2), "latest", "unused")
+	must.Pass(t, first.reviewLoneAnswers(), first.farm.alone.outdated.Err()) // Gaining a member outdates nothing.
+
+	r.stop()
+	first.peers = nil
+	began := time.Now()
+	first.startOn(snapshot)
+	for _, tag := range []string{"latest", "stable"} {
+		must.Get(r.client(keys.Reader, first).Resolve(ctx, catalog.Ref{Name: tag}))
+	}
+	if waited := time.Since(began); waited < returnTime {
+		t.Errorf("it gave a tag %v after its start, before a member that runs is sure to have called", waited)
+	}
+
+	second.start()
+	eventually(t, "it names the tags that it has given", func() bool {
+		return strings.Contains(strings.Join(first.Health().Problems, "\n"), "jobs that have attached latest or stable since")
+	})
+}
