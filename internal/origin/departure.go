@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"strings"
 	"time"
 
 	"swarmboot/internal/origin/catalog"
@@ -14,6 +13,11 @@ import (
 
 // drainTimeout outlasts a host's own waits in a drain, and ends before the command's.
 const drainTimeout = 9 * time.Second
+
+func (o *Origin) named(r *http.Request, name string) ([]string, error) {
+	o.awaitHosts(r.Context())
+	return o.watcher.AddressesOf(name), nil
+}
 
 // drain passes an operator's command on to a host.
 func (o *Origin) drain(r *http.Request, d originapi.RemoteDrain) (drained originapi.Drained, _ error) {
@@ -74,10 +78,10 @@ func (o *Origin) findVisit(ctx context.Context, who string) (*visit, error) {
 	switch {
 	case severalHosts(visits):
 		var names []string
-		for _, v := range visits[:min(len(visits), 5)] {
+		for _, v := range visits {
 			names = append(names, v.Self.Addr+" ("+v.Caller.ID+")")
 		}
-		return nil, refused("%.80q fits several hosts, such as %s: give an address or an ID", who, strings.Join(names, ", "))
+		return nil, originapi.SeveralHosts(who, names)
 	case len(visits) > 0:
 		return visits[len(visits)-1], nil
 	case len(addrs) > 0:

@@ -62,6 +62,7 @@ func (o *Origin) routes() http.Handler {
 	route(originapi.PathTry, answer(o.try), keys.Publisher)
 	route(originapi.PathCollect, answer(o.collect), keys.Publisher)
 	route(originapi.PathHosts, answer(o.listHosts), everyone...)
+	route(originapi.PathNamed, answer(o.named), keys.Publisher)
 	route(originapi.PathDrain, answer(o.drain), keys.Publisher)
 	route(originapi.PathLeave, answer(o.letLeave), keys.Node)
 	route(originapi.PathWho, answer(o.who), keys.Publisher)

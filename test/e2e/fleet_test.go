@@ -187,10 +187,7 @@ func TestTheCIMachineDrainsAHost(t *testing.T) {
 	o.run("keygen --from " + o.Key + " --role publisher --label ci --out ci.key")
 	o.run("keygen --from " + o.Key + " --role node --out node.key")
 	drain := "drain --data nowhere --key ci.key "
-	for _, origin := range o.Origins { // One that has heard only one host's name would drain that host.
-		alone := "--origins " + origin.Addr
-		o.until("hosts have reported", func() bool { return o.listed(host, alone).Name != "" && o.listed(dead, alone).Name != "" })
-	}
+	o.until("hosts have reported", func() bool { return o.listed(host, "").Name != "" && o.listed(dead, "").Name != "" })
 	o.fails(drain+must.Get(os.Hostname()), 1, "fits several hosts")
 	o.fails(drain+"typo", 1, "knows no host")
 	o.fails("drain --key node.key "+host.Addr, 2, "publisher")

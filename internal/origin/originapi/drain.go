@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"time"
 
 	"swarmboot/internal/origin/catalog"
@@ -13,6 +16,7 @@ import (
 
 // The paths by which a host is taken out.
 const (
+	PathNamed = "/named" // a host name or an address -> the addresses of the listed hosts that have it
 	PathDrain = "/drain" // RemoteDrain -> Drained
 	PathLeave = "/leave" // a catalog.Caller that has left; the reply comes once the log has that
 )
@@ -48,13 +52,18 @@ type RemoteDrain struct {
 	Drain
 }
 
-// Drain reaches a host through the first origin that it is checked in with.
+// Drain reaches a host through the first origin that it is checked in with. It first asks them all whom the name fits,
+// since each may have heard it from only one of the hosts that share it.
 func (c *Client) Drain(ctx context.Context, host string, d Drain) (Drained, error) {
-	q, failures := c.convene(ctx, 1, Purpose{})
-	if failures != nil {
-		return Drained{}, failures
+	q, err := c.convene(ctx, 1, Purpose{})
+	if err != nil {
+		return Drained{}, err
 	}
-	for _, origin := range q.origins {
+	named, failures := askEach[[]string](ctx, q.Client, PathNamed, host)
+	if addrs := sortedSet(slices.Collect(maps.Values(named))...); len(addrs) > 1 {
+		return Drained{}, SeveralHosts(host, addrs)
+	}
+	for _, origin := range slices.Sorted(maps.Keys(named)) {
 		drained, err := call[Drained](ctx, c, origin, PathDrain, RemoteDrain{host, d})
 		if err == nil {
 			return drained, nil
@@ -62,6 +71,11 @@ func (c *Client) Drain(ctx context.Context, host string, d Drain) (Drained, erro
 		failures = errors.Join(failures, err)
 	}
 	return Drained{}, failures
+}
+
+// SeveralHosts refuses a name that does not single out one host.
+func SeveralHosts(name string, hosts []string) error {
+	return fmt.Errorf("%w: %.80q fits several hosts, such as %s: give an address or an ID", ErrRefused, name, strings.Join(hosts[:min(len(hosts), 5)], ", "))
 }
 
 // Leave takes a host that has no disks out of the farm. If it fails, the host has left but the farm may not know, so call it again.

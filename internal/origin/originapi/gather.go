@@ -123,3 +123,8 @@ func askEach[Reply any](ctx context.Context, c *Client, path string, request any
 	defer cancel()
 	return each[Reply](ctx, c, path, request)
 }
+
+// sortedSet joins several origins' lists. It is never nil.
+func sortedSet(lists ...[]string) []string {
+	return append([]string{}, slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))...)
+}
