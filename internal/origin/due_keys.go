@@ -17,21 +17,15 @@ func (o *Origin) findDueKeys() error {
 			due[key.String()] = true
 		}
 	}
-	o.condition.dueKeys.Store("", slices.Collect(maps.Keys(due)))
+	o.condition.dueKeys.Store(new(slices.Collect(maps.Keys(due))))
 	return nil
 }
 
 // dueKeys describes the keys that will soon expire: its own, its hosts' and the witnesses'.
-func (o *Origin) dueKeys() (due []string) {
+func (o *Origin) dueKeys() []string {
+	due := slices.Concat(*o.condition.dueKeys.Load(), o.condition.others.Load().dueKeys)
 	if own := o.peers.ring.Standing(); own.Due {
 		due = append(due, own.String())
-	}
-	if !o.witness { // or two would repeat each other
-		for _, source := range append(o.otherMembers(), "") {
-			if theirs, known := o.condition.dueKeys.Load(source); known {
-				due = append(due, theirs.([]string)...)
-			}
-		}
 	}
 	slices.Sort(due)
 	return slices.Compact(due)

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,17 +28,16 @@ type condition struct {
 	lackingSpared atomic.Int64 // removed images that gc spares, and that it has yet to copy
 	wrongKey      health.Lately
 	unreadable    health.Lately            // a piece
-	witnesses     atomic.Pointer[[]string] // their problems
-	dueKeys       sync.Map                 // a []string for each witness's address, and for the hosts under ""
-	others        atomic.Pointer[[]dashboard.Origin]
+	dueKeys       atomic.Pointer[[]string] // the hosts'
+	others        atomic.Pointer[memberReports]
 }
 
 // startWatching needs the watcher.
 func (o *Origin) startWatching(dir string) {
 	disk := &o.condition.disk
 	disk.FS, disk.Dir, disk.Check, disk.Log = o.disk, dir, o.tryStore, o.log
-	o.condition.others.Store(new([]dashboard.Origin))
-	o.condition.witnesses.Store(new([]string))
+	o.condition.others.Store(new(memberReports))
+	o.condition.dueKeys.Store(new([]string))
 	o.rememberHosts(filepath.Join(dir, racksFile))
 	o.tasks.Go(func() { disk.Run(o.ctx) })
 	o.tasks.Go(func() { o.watcher.Run(o.ctx) })
@@ -65,41 +63,44 @@ func (o *Origin) tryStore() error {
 	return nil
 }
 
+// askAfter describes another member.
+func (o *Origin) askAfter(addr string) dashboard.Origin {
+	views, err := originapi.Watch[dashboard.View](o.ctx, o.peers.control(addr), originapi.WatchQuery{Brief: true})
+	if err != nil {
+		return dashboard.Origin{Addr: addr, Health: dashboard.Health{Problems: []string{err.Error()}}}
+	}
+	return views[addr].Origin(addr)
+}
+
+// memberReports is what the other members have last said of themselves.
+type memberReports struct {
+	origins           []dashboard.Origin
+	problems, dueKeys []string // the witnesses'
+}
+
 func (o *Origin) askOthers() error {
 	addrs, origins := o.otherMembers(), o.otherOrigins()
-	members := make([]dashboard.Origin, len(addrs))
-	var all sync.WaitGroup
-	for i, addr := range addrs {
-		all.Go(func() {
-			views, err := originapi.Watch[dashboard.View](o.ctx, o.peers.control(addr), originapi.WatchQuery{Brief: true})
-			members[i] = views[addr].Origin(addr)
-			if err != nil {
-				members[i] = dashboard.Origin{Addr: addr, Health: dashboard.Health{Problems: []string{err.Error()}}}
+	members, _ := originapi.AtOnce(addrs, func(addr string) (dashboard.Origin, error) { return o.askAfter(addr), nil })
+	var heard memberReports
+	for _, addr := range addrs {
+		if member := members[addr]; slices.Contains(origins, addr) {
+			heard.origins = append(heard.origins, member)
+		} else if !o.witness { // or two would repeat each other
+			if mismatch := member.Key.Mismatch(o.peers.ring.Trust()); member.Up && mismatch != "" {
+				member.Problems = append(member.Problems, mismatch)
 			}
-		})
-	}
-	all.Wait()
-	others, witnesses := []dashboard.Origin{}, []string{}
-	for _, member := range members {
-		if slices.Contains(origins, member.Addr) {
-			others = append(others, member)
-			continue
-		}
-		o.condition.dueKeys.Store(member.Addr, member.DueKeys)
-		if mismatch := member.Key.Mismatch(o.peers.ring.Trust()); member.Up && mismatch != "" {
-			member.Problems = append(member.Problems, mismatch)
-		}
-		if len(member.Problems) > 0 {
-			witnesses = append(witnesses, fmt.Sprintf("witness %s: %s", member.Addr, member.Problems[0]))
+			if len(member.Problems) > 0 {
+				heard.problems = append(heard.problems, fmt.Sprintf("witness %s: %s", addr, member.Problems[0]))
+			}
+			heard.dueKeys = append(heard.dueKeys, member.DueKeys...)
 		}
 	}
-	o.condition.others.Store(&others)
-	o.condition.witnesses.Store(&witnesses)
+	o.condition.others.Store(&heard)
 	return nil
 }
 
 // Others describes the other origins, as of a moment ago.
-func (o *Origin) Others() []dashboard.Origin { return *o.condition.others.Load() }
+func (o *Origin) Others() []dashboard.Origin { return o.condition.others.Load().origins }
 
 // Images lists the images that are not removed, oldest first.
 func (o *Origin) Images() []catalog.Listing {
@@ -119,9 +120,7 @@ func (o *Origin) Health() dashboard.Health {
 			h.Problems = append(h.Problems, err.Error())
 		}
 	}
-	if !o.witness { // or two would repeat each other
-		h.Problems = append(h.Problems, *o.condition.witnesses.Load()...)
-	}
+	h.Problems = append(h.Problems, o.condition.others.Load().problems...)
 	h.DueKeys = o.dueKeys()
 	o.scrubbed.describe(&h)
 	return h

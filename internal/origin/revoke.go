@@ -165,12 +165,8 @@ func (o *Origin) pullRevocations(ctx context.Context, member string) error {
 }
 
 func (o *Origin) pullAllRevocations() error {
-	var all sync.WaitGroup
-	for _, member := range o.otherMembers() {
-		all.Go(func() { _ = o.pullRevocations(o.ctx, member) }) // the origin's health tells of a member that does not answer
-	}
-	all.Wait()
-	return nil
+	_, _ = originapi.AtOnce(o.otherMembers(), func(member string) (any, error) { return nil, o.pullRevocations(o.ctx, member) })
+	return nil // the origin's health tells of a member that does not answer
 }
 
 // callCouncil takes a member's revocations before its log. So a member that starts on a backup refuses those keys

@@ -67,18 +67,7 @@ func (all *visits) askAll(ctx context.Context, ask originapi.Ask) map[*visit]*or
 	all.mu.Lock()
 	asked := slices.Collect(maps.Keys(all.open))
 	all.mu.Unlock()
-	replies := make(map[*visit]*originapi.Reply, len(asked))
-	var mu sync.Mutex
-	var asking sync.WaitGroup
-	for _, v := range asked {
-		asking.Go(func() {
-			reply := v.ask(ctx, ask)
-			mu.Lock()
-			defer mu.Unlock()
-			replies[v] = reply
-		})
-	}
-	asking.Wait()
+	replies, _ := originapi.AtOnce(asked, func(v *visit) (*originapi.Reply, error) { return v.ask(ctx, ask), nil })
 	return replies
 }
 

@@ -63,16 +63,15 @@ func (w *Watcher) AddressesOf(who string) (addrs []string) {
 }
 
 // MergeFleets takes each host from the origin that knows most of it, and sorts them by site, rack and address.
-func MergeFleets(fleets []Fleet) Fleet {
-	hosts := map[string]FleetHost{}
-	for _, host := range slices.Concat(fleets...) {
-		if other, listed := hosts[host.Addr]; !listed || host.detail() > other.detail() {
-			hosts[host.Addr] = host
-		}
+func MergeFleets(byOrigin map[string]Fleet) Fleet {
+	all := Fleet{}
+	for _, origin := range slices.Sorted(maps.Keys(byOrigin)) {
+		all = append(all, byOrigin[origin]...)
 	}
-	return append(Fleet{}, slices.SortedFunc(maps.Values(hosts), func(a, b FleetHost) int {
-		return cmp.Or(naturally(a.Site, b.Site), naturally(a.Rack, b.Rack), naturally(a.Addr, b.Addr))
-	})...)
+	slices.SortStableFunc(all, func(a, b FleetHost) int { return cmp.Or(cmp.Compare(a.Addr, b.Addr), b.detail()-a.detail()) })
+	all = slices.CompactFunc(all, func(a, b FleetHost) bool { return a.Addr == b.Addr })
+	slices.SortFunc(all, func(a, b FleetHost) int { return byPlace(a.Host, b.Host) })
+	return all
 }
 
 // detail ranks origins' accounts of one host.

@@ -12,7 +12,7 @@ func TestAHostIsListedAsTheOriginThatHearsItSeesIt(t *testing.T) {
 	lost := FleetHost{Host: Host{Addr: "a:1", Rack: "r10", State: Missing}, Version: "old"}
 	heard := FleetHost{Host: Host{Addr: "a:1", Rack: "r10", State: Up, Name: "a\n\x1b[2J"}, Up: true, Hot: &originapi.HotSet{Fraction: 0.999}}
 	other := FleetHost{Host: Host{Addr: "b:1", Rack: "r2"}}
-	for _, fleet := range []Fleet{MergeFleets([]Fleet{{lost, other}, {heard}}), MergeFleets([]Fleet{{heard}, {other, lost}})} {
+	for _, fleet := range []Fleet{MergeFleets(map[string]Fleet{"x": {lost, other}, "y": {heard}}), MergeFleets(map[string]Fleet{"x": {heard}, "y": {other, lost}})} {
 		var text strings.Builder
 		fleet.WriteText(&text, true)
 		if len(fleet) != 2 || fleet[1] != heard || strings.Count(text.String(), "\n") != 3 || strings.Contains(text.String(), "\x1b") || !strings.Contains(text.String(), "99%") {

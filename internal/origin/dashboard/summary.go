@@ -32,9 +32,7 @@ func (w *Watcher) View(query originapi.WatchQuery) View {
 		return View{Counts: v.Counts, Served: v.Served, Health: v.Health}
 	}
 	slices.SortFunc(v.Disks, byHost)
-	slices.SortFunc(v.Hosts, func(a, b Host) int {
-		return cmp.Or(naturally(a.Site, b.Site), naturally(a.Rack, b.Rack), naturally(a.Addr, b.Addr))
-	})
+	slices.SortFunc(v.Hosts, byPlace)
 	slices.SortFunc(vms, func(a, b *VM) int {
 		if a.Boot != b.Boot {
 			return cmp.Compare(b.Boot, a.Boot)
@@ -156,6 +154,10 @@ func (h *host) state(suspectedBy, witnesses int, originsKey keys.Trust) (State, 
 	default:
 		return Up, ""
 	}
+}
+
+func byPlace(a, b Host) int {
+	return cmp.Or(naturally(a.Site, b.Site), naturally(a.Rack, b.Rack), naturally(a.Addr, b.Addr))
 }
 
 // naturally puts rack2 before rack10.

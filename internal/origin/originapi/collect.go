@@ -109,13 +109,12 @@ func (c *collector) callRoll(ctx context.Context) (all Roll, runs []string, err 
 	all.Seq, all.Removals = math.MaxUint64, math.MaxUint64
 	for _, roll := range rolls {
 		all.Seq, all.Removals = min(all.Seq, roll.Seq), min(all.Removals, roll.Removals)
-		all.Up, all.Heard = append(all.Up, roll.Up...), append(all.Heard, roll.Heard...)
+		all.Up, all.Heard = sortedSet(all.Up, roll.Up), sortedSet(all.Heard, roll.Heard)
 		if len(runs) > 0 {
 			roll.Lacking = slices.DeleteFunc(roll.Lacking, func(name string) bool { return !slices.Contains(all.Lacking, name) })
 		}
 		all.Lacking, runs = roll.Lacking, append(runs, roll.Run)
 	}
-	all.Up, all.Heard = slices.Compact(slices.Sorted(slices.Values(all.Up))), slices.Compact(slices.Sorted(slices.Values(all.Heard)))
 	return all, runs, err
 }
 
@@ -197,7 +196,7 @@ func markUp(spares []catalog.Spare, up []string) {
 
 func (c *collector) collectEach(ctx context.Context, request Collection) (map[string]store.Report, error) {
 	began := time.Now()
-	return withEach(c.Client, func(origin string) (store.Report, error) {
+	return AtOnce(c.origins, func(origin string) (store.Report, error) {
 		for first := true; ; first = false {
 			report, err := call[store.Report](ctx, c.Client, origin, PathCollect, request) // it waits a while before it says that it is busy
 			switch {

@@ -59,18 +59,17 @@ func (c *Client) Drain(ctx context.Context, host string, d Drain) (Drained, erro
 	if err != nil {
 		return Drained{}, err
 	}
-	named, failures := askEach[[]string](ctx, q.Client, PathNamed, host)
-	if addrs := sortedSet(slices.Collect(maps.Values(named))...); len(addrs) > 1 {
+	named, err := askEach[[]string](ctx, q.Client, PathNamed, host)
+	if len(named) == 0 {
+		return Drained{}, err
+	} else if addrs := sortedSet(slices.Collect(maps.Values(named))...); len(addrs) > 1 {
 		return Drained{}, SeveralHosts(host, addrs)
 	}
-	for _, origin := range slices.Sorted(maps.Keys(named)) {
-		drained, err := call[Drained](ctx, c, origin, PathDrain, RemoteDrain{host, d})
-		if err == nil {
-			return drained, nil
-		}
-		failures = errors.Join(failures, err)
+	drained, failures := askInTurn[Drained](ctx, c, slices.Sorted(maps.Keys(named)), PathDrain, RemoteDrain{host, d})
+	if failures != nil { // The host may be checked in only with an origin that has not answered.
+		return drained, errors.Join(err, failures)
 	}
-	return Drained{}, failures
+	return drained, nil
 }
 
 // SeveralHosts refuses a name that does not single out one host.
@@ -89,7 +88,7 @@ func (c *Client) Leave(ctx context.Context, absence catalog.Absence) error {
 			return retry.Later(errors.New("the host is still fetching an image"))
 		}
 	}
-	if _, err := successes(gather(ctx, c, PathLeave, caller, 1, func(struct{}) grace { return grace{leaveGrace, true} })); err != nil {
+	if _, err := askAny[struct{}](ctx, c, PathLeave, caller, grace{leaveGrace, true}); err != nil {
 		return fmt.Errorf("the farm has not confirmed that the host has left: %w", err)
 	}
 	return nil

@@ -1,6 +1,7 @@
 package originapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,11 +29,11 @@ type grace struct {
 }
 
 // gather calls every origin at once, and returns the outcomes so far, in the origins' order, once all
-// are in or once the last of the successes that it needs is timeout(reply) old.
+// are in or once the last of the successes that it needs is graceAfter(reply) old.
 // One origin's verdict is final. The other calls go on by themselves.
 // An origin that says to try later is asked again meanwhile, so that one which hangs cannot hide another's recovery.
 func gather[Reply any](ctx context.Context, c *Client, path string, request any, need int,
-	timeout func(Reply) grace) ([]outcome[Reply], error) {
+	graceAfter func(Reply) grace) ([]outcome[Reply], error) {
 	arrivals := make(chan outcome[Reply], len(c.origins))
 	gathering, stop := context.WithCancel(ctx)
 	defer stop()
@@ -69,7 +70,7 @@ func gather[Reply any](ctx context.Context, c *Client, path string, request any,
 			if arrived.err == nil {
 				need--
 				if need == 0 {
-					wait = timeout(arrived.reply)
+					wait = graceAfter(arrived.reply)
 					enough = time.After(wait.Duration)
 				}
 			}
@@ -87,6 +88,39 @@ func gather[Reply any](ctx context.Context, c *Client, path string, request any,
 	return outcomes, nil
 }
 
+// sortOut returns the replies of a gather by origin, and its failures joined.
+func sortOut[Reply any](outcomes []outcome[Reply], err error) (map[string]Reply, error) {
+	replies := map[string]Reply{}
+	for _, o := range outcomes {
+		if o.err == nil {
+			replies[o.origin] = o.reply
+		}
+		err = errors.Join(err, o.err)
+	}
+	return replies, err
+}
+
+// askAny is gather for a call that one origin can answer. It fails only if none does.
+func askAny[Reply any](ctx context.Context, c *Client, path string, request any, others grace) (map[string]Reply, error) {
+	replies, err := sortOut(gather(ctx, c, path, request, 1, func(Reply) grace { return others }))
+	if len(replies) > 0 {
+		err = nil
+	}
+	return replies, err
+}
+
+// askInTurn returns the first reply, or every origin's failure.
+func askInTurn[Reply any](ctx context.Context, c *Client, origins []string, path string, request any) (none Reply, failures error) {
+	for _, origin := range origins {
+		reply, err := call[Reply](ctx, c, origin, path, request)
+		if err == nil {
+			return reply, nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return none, cmp.Or(failures, ErrSilent)
+}
+
 // isVerdict reports whether an error stands whatever the other origins say.
 func isVerdict(err error) bool { return errors.Is(err, ErrRemoved) }
 
@@ -97,24 +131,24 @@ func (c *Client) present(origin string) bool {
 
 // each calls every origin at once, and returns the successes by origin and the failures joined.
 func each[Reply any](ctx context.Context, c *Client, path string, request any) (map[string]Reply, error) {
-	return withEach(c, func(origin string) (Reply, error) { return call[Reply](ctx, c, origin, path, request) })
+	return AtOnce(c.origins, func(origin string) (Reply, error) { return call[Reply](ctx, c, origin, path, request) })
 }
 
-// withEach is each for any dealing with an origin.
-func withEach[Reply any](c *Client, deal func(origin string) (Reply, error)) (map[string]Reply, error) {
-	replies, errs := make([]Reply, len(c.origins)), make([]error, len(c.origins))
+// AtOnce deals with several members or hosts concurrently. It returns the successes, and the failures joined.
+func AtOnce[Party comparable, Reply any](parties []Party, deal func(Party) (Reply, error)) (map[Party]Reply, error) {
+	replies, errs := make([]Reply, len(parties)), make([]error, len(parties))
 	var all sync.WaitGroup
-	for i, origin := range c.origins {
-		all.Go(func() { replies[i], errs[i] = deal(origin) })
+	for i, party := range parties {
+		all.Go(func() { replies[i], errs[i] = deal(party) })
 	}
 	all.Wait()
-	byOrigin := map[string]Reply{}
-	for i, origin := range c.origins {
+	successes := map[Party]Reply{}
+	for i, party := range parties {
 		if errs[i] == nil {
-			byOrigin[origin] = replies[i]
+			successes[party] = replies[i]
 		}
 	}
-	return byOrigin, errors.Join(errs...)
+	return successes, errors.Join(errs...)
 }
 
 // askEach is each for a call that does little work.

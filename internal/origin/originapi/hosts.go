@@ -2,7 +2,6 @@ package originapi
 
 import (
 	"context"
-	"errors"
 	"time"
 )
 
@@ -25,20 +24,6 @@ type HotSet struct {
 }
 
 // ListHosts returns the lists of the origins that answer. It fails only if none does.
-func ListHosts[List any](ctx context.Context, c *Client, query HostsQuery) (lists []List, _ error) {
-	return successes(gather(ctx, c, PathHosts, query, 1, func(List) grace { return grace{Duration: hostsGrace} }))
-}
-
-// successes returns the replies of a gather, or its errors if it had no reply.
-func successes[Reply any](outcomes []outcome[Reply], err error) (replies []Reply, _ error) {
-	for _, o := range outcomes {
-		if o.err == nil {
-			replies = append(replies, o.reply)
-		}
-		err = errors.Join(err, o.err)
-	}
-	if len(replies) > 0 {
-		return replies, nil
-	}
-	return nil, err
+func ListHosts[List any](ctx context.Context, c *Client, query HostsQuery) (map[string]List, error) {
+	return askAny[List](ctx, c, PathHosts, query, grace{Duration: hostsGrace})
 }

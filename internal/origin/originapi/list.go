@@ -38,13 +38,9 @@ func (c *Client) Survey(ctx context.Context, query ListQuery) (Overview, error) 
 
 // Usage asks the origins that hold an image, in turn, how much room it takes.
 func (c *Client) Usage(ctx context.Context, image Listing) (store.Usage, error) {
-	failures := fmt.Errorf("the stored size of %s is unknown, since no origin that holds it has answered", image.Name)
-	for _, origin := range image.Origins {
-		usage, err := call[store.Usage](ctx, c, origin, PathUsage, image.Name)
-		if err == nil {
-			return usage, nil
-		}
-		failures = errors.Join(failures, err)
+	usage, err := askInTurn[store.Usage](ctx, c, image.Origins, PathUsage, image.Name)
+	if err != nil {
+		err = fmt.Errorf("the stored size of %s is unknown, since no origin that holds it has answered: %w", image.Name, err)
 	}
-	return store.Usage{}, failures
+	return usage, err
 }

@@ -36,7 +36,7 @@ func (c *Client) Check(ctx context.Context, progress func(read, total int64)) (O
 	}
 	var mu sync.Mutex
 	var sum Proven
-	proofs, proofErr := withEach(c, func(origin string) (Proven, error) {
+	proofs, proofErr := AtOnce(c.origins, func(origin string) (Proven, error) {
 		var last Proven
 		return c.proveStore(ctx, origin, func(now Proven) {
 			mu.Lock()

@@ -62,17 +62,12 @@ func (c *Client) convene(ctx context.Context, least int, purpose Purpose) (Quoru
 	if least > 0 {
 		path += "?" + Optional
 	}
-	outcomes, err := gather(ctx, c, path, purpose, cmp.Or(least, len(c.origins)), func(Identity) grace { return grace{Duration: quorumGrace} })
-	who := map[string]Identity{}
-	for _, o := range outcomes {
-		err = errors.Join(err, o.err)
-		if len(o.reply.ShutOut) > 0 && len(c.ring.LearnQuietly(o.reply.ShutOut)) > 0 {
+	who, err := sortOut(gather(ctx, c, path, purpose, cmp.Or(least, len(c.origins)), func(Identity) grace { return grace{Duration: quorumGrace} }))
+	for _, origin := range c.origins {
+		if shutOut := who[origin].ShutOut; len(shutOut) > 0 && len(c.ring.LearnQuietly(shutOut)) > 0 {
 			return c.convene(ctx, least, purpose) // now without any origin that has such a key
-		}
-		if o.err == nil && o.reply.Witness {
-			return Quorum{}, fmt.Errorf("%w: %s is a witness, which belongs only in --peers", ErrRefused, o.origin)
-		} else if o.err == nil {
-			who[o.origin] = o.reply
+		} else if who[origin].Witness {
+			return Quorum{}, fmt.Errorf("%w: %s is a witness, which belongs only in --peers", ErrRefused, origin)
 		}
 	}
 	if err != nil && (least == 0 || len(who) < least) {
@@ -152,15 +147,12 @@ type Meeting struct {
 // meet fails unless the farm can make a change now, and the command's origins are its own.
 func (q Quorum) meet(ctx context.Context) (Meeting, error) {
 	for began := time.Now(); ; {
-		outcomes, err := gather(ctx, q.Client, PathMeet, nil, 1, func(catalog.Summary) grace { return grace{} })
-		first := slices.IndexFunc(outcomes, func(o outcome[catalog.Summary]) bool { return o.err == nil })
-		if first < 0 {
-			for _, o := range outcomes {
-				err = errors.Join(err, o.err)
-			}
+		summaries, err := askAny[catalog.Summary](ctx, q.Client, PathMeet, nil, grace{})
+		if err != nil {
 			return Meeting{}, errors.Join(q.refusal, err)
 		}
-		m := Meeting{outcomes[first].reply, outcomes[first].origin}
+		first := slices.Min(slices.Collect(maps.Keys(summaries)))
+		m := Meeting{summaries[first], first}
 		err = q.checkMembers(ctx, m)
 		if !errors.Is(err, errStranger) || time.Since(began) > joinTimeout || !retry.Sleep(ctx, 50*time.Millisecond) {
 			return m, err

@@ -155,8 +155,7 @@ func (c *Client) HandIn(ctx context.Context, digest piece.Name, bootID string, b
 	if err != nil {
 		return err
 	}
-	_, err = successes(gather(ctx, c, PathHandIn, Boot{digest, bootID, data}, 1, func(struct{}) grace { return grace{Duration: handInGrace} }))
-	if err != nil {
+	if _, err := askAny[struct{}](ctx, c, PathHandIn, Boot{digest, bootID, data}, grace{Duration: handInGrace}); err != nil {
 		return fmt.Errorf("handing in a profile: %w", err)
 	}
 	return nil

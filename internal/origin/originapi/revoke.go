@@ -106,7 +106,7 @@ func (c *Client) Revoke(ctx context.Context, name string, force bool) (Revoked, 
 	} else if err := before.permit(v, members.origins, force); err != nil {
 		return Revoked{}, fmt.Errorf("%w: %w", ErrRefused, err)
 	}
-	after, err := withEach(members, func(member string) (KeyUse, error) { return c.deliver(ctx, member, v) })
+	after, err := AtOnce(members.origins, func(member string) (KeyUse, error) { return c.deliver(ctx, member, v) })
 	if len(after) == 0 {
 		return Revoked{}, retry.Later(fmt.Errorf("%w, and the same command settles it: %s", ErrUnknown, err.Error()))
 	}
@@ -175,16 +175,9 @@ func (u KeyUse) revokedNames() (names []string) {
 type keySurvey map[string]KeyUse
 
 // surveyKeys asks the origins, and then the other members that those name. It also returns a client for all of these.
-func (c *Client) surveyKeys(ctx context.Context, name string) (members *Client, _ keySurvey, err error) {
-	outcomes, err := gather(ctx, c, PathKeyUse, name, 1, func(KeyUse) grace { return grace{Duration: quorumGrace} })
-	survey := keySurvey{}
-	for _, o := range outcomes {
-		err = errors.Join(err, o.err)
-		if o.err == nil {
-			survey[o.origin] = o.reply
-		}
-	}
-	if len(survey) == 0 {
+func (c *Client) surveyKeys(ctx context.Context, name string) (members *Client, survey keySurvey, err error) {
+	survey, err = askAny[KeyUse](ctx, c, PathKeyUse, name, grace{Duration: quorumGrace})
+	if err != nil {
 		return nil, nil, err
 	}
 	asked := append(survey.union(func(u KeyUse) []string { return []string{u.Self} }), c.origins...)
@@ -199,13 +192,11 @@ func (c *Client) surveyKeys(ctx context.Context, name string) (members *Client, 
 }
 
 // union is sorted, and never nil.
-func (s keySurvey) union(part func(KeyUse) []string) []string {
-	all := []string{}
+func (s keySurvey) union(part func(KeyUse) []string) (all []string) {
 	for _, use := range s {
 		all = append(all, part(use)...)
 	}
-	slices.Sort(all)
-	return slices.Compact(all)
+	return sortedSet(all)
 }
 
 func (s keySurvey) membersUsing(name string) []string {
