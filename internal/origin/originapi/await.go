@@ -13,12 +13,18 @@ import (
 func (c *Client) Await(ctx context.Context, ref catalog.Ref, absent func()) {
 	ctx, found := context.WithCancel(ctx)
 	defer found()
+	hear := func(there bool) bool {
+		if !there {
+			absent()
+		}
+		return there
+	}
 	var all sync.WaitGroup
 	for _, origin := range c.origins {
 		all.Go(func() {
-			err := c.awaitAt(ctx, origin, ref, absent)
+			err := poll(ctx, c, origin, PathAwait, ref, hear)
 			for backoff := checkInBackoff(0); retry.Worthwhile(err) && retry.Sleep(ctx, backoff.Next()); {
-				err = c.awaitAt(ctx, origin, ref, absent)
+				err = poll(ctx, c, origin, PathAwait, ref, hear)
 			}
 			if err == nil {
 				found()
@@ -26,20 +32,4 @@ func (c *Client) Await(ctx context.Context, ref catalog.Ref, absent func()) {
 		})
 	}
 	all.Wait()
-}
-
-func (c *Client) awaitAt(ctx context.Context, origin string, ref catalog.Ref, absent func()) error {
-	body, err := c.postJSON(ctx, origin, PathAwait, ref)
-	if err != nil {
-		return err
-	}
-	defer body.Close()
-	for messages := ReadMessages(body, MaxReply); ; absent() {
-		var there bool
-		if err := messages.Next(&there); err != nil {
-			return c.unreachable(origin, err)
-		} else if there {
-			return nil
-		}
-	}
 }

@@ -89,9 +89,7 @@ func (q Quorum) settle(ctx context.Context, first string, command catalog.Comman
 func (q Quorum) send(ctx context.Context, origin, path string, command catalog.Command) (catalog.Outcome, error) {
 	ctx, stop := linger(ctx)
 	defer stop()
-	ctx, cancel := briefly(ctx, origin)
-	defer cancel()
-	return call[catalog.Outcome](ctx, q.Client, origin, path, command)
+	return ask[catalog.Outcome](ctx, q.Client, origin, path, command)
 }
 
 // linger returns a context that ends answerGrace after ctx.

@@ -218,3 +218,27 @@ func call[Reply any](ctx context.Context, c *Client, origin, path string, reques
 	}
 	return reply, nil
 }
+
+// ask is call for a request that does little work.
+func ask[Reply any](ctx context.Context, c *Client, origin, path string, request any) (Reply, error) {
+	ctx, cancel := briefly(ctx, origin)
+	defer cancel()
+	return call[Reply](ctx, c, origin, path, request)
+}
+
+// poll passes each value of a long reply to take, until that has had the last.
+func poll[Value any](ctx context.Context, c *Client, origin, path string, request any, take func(Value) (last bool)) error {
+	body, err := c.postJSON(ctx, origin, path, request)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	for values := json.NewDecoder(body); ; {
+		var value Value
+		if err := values.Decode(&value); err != nil {
+			return c.unreachable(origin, err)
+		} else if take(value) {
+			return nil
+		}
+	}
+}

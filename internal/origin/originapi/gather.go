@@ -45,9 +45,7 @@ func gather[Reply any](ctx context.Context, c *Client, path string, request any,
 	for _, origin := range c.origins {
 		c.stragglers.Go(func() {
 			for again := true; again; {
-				ctx, cancel := briefly(c.life, origin)
-				reply, err := call[Reply](ctx, c, origin, path, request)
-				cancel()
+				reply, err := ask[Reply](c.life, c, origin, path, request)
 				select {
 				case arrivals <- outcome[Reply]{origin, reply, err}:
 				case <-gathering.Done():
@@ -153,9 +151,7 @@ func AtOnce[Party comparable, Reply any](parties []Party, deal func(Party) (Repl
 
 // askEach is each for a call that does little work.
 func askEach[Reply any](ctx context.Context, c *Client, path string, request any) (map[string]Reply, error) {
-	ctx, cancel := briefly(ctx, c.origins...)
-	defer cancel()
-	return each[Reply](ctx, c, path, request)
+	return AtOnce(c.origins, func(origin string) (Reply, error) { return ask[Reply](ctx, c, origin, path, request) })
 }
 
 // sortedSet joins several origins' lists. It is never nil.

@@ -22,9 +22,7 @@ func (c *Client) Learn(ctx context.Context, report profile.Report) (profile.News
 			continue
 		}
 		var lesson Lesson
-		attempt, cancel := briefly(ctx, origin)
-		lesson, err = call[Lesson](attempt, c, origin, PathLearn, report)
-		cancel()
+		lesson, err = ask[Lesson](ctx, c, origin, PathLearn, report)
 		if err == nil {
 			return lesson.News, lesson.Pause, nil
 		}

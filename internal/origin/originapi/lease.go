@@ -132,9 +132,7 @@ func (c *Client) Meet(ctx context.Context, least int) (q Quorum, m Meeting, err 
 
 // LookUp asks an origin what a name or a tag means. It says ErrNotFound only of a word that can be bound.
 func (c *Client) LookUp(ctx context.Context, origin, word string) (store.Record, error) {
-	ctx, cancel := briefly(ctx)
-	defer cancel()
-	return call[store.Record](ctx, c, origin, PathLookUp, word)
+	return ask[store.Record](ctx, c, origin, PathLookUp, word)
 }
 
 // Piece reads one from the first origin that has a sound copy.

@@ -72,33 +72,29 @@ func (c *Client) Council(ctx context.Context, message []byte) ([]byte, error) {
 
 // Identify asks the client's only member who it is.
 func (c *Client) Identify(ctx context.Context) (Identity, error) {
-	replies, err := askEach[Identity](ctx, c, PathIdentify, Purpose{})
-	return replies[c.origins[0]], err
+	return ask[Identity](ctx, c, c.origins[0], PathIdentify, Purpose{})
 }
 
 // Stock returns that of the client's only origin.
 func (c *Client) Stock(ctx context.Context) (Stock, error) {
-	replies, err := askEach[Stock](ctx, c, PathStock, nil)
-	return replies[c.origins[0]], err
+	return ask[Stock](ctx, c, c.origins[0], PathStock, nil)
 }
 
-// Boots calls take for each boot of an image that an origin keeps and that want accepts.
+// Boots calls take for each boot of an image that the client's only origin keeps and that want accepts.
 func (c *Client) Boots(ctx context.Context, digest piece.Name, want func(profile.Summary) bool, take func(Boot) error) error {
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
-	lists, err := each[[]profile.Summary](ctx, c, PathBoots, digest)
-	for origin, list := range lists {
-		for _, summary := range list {
-			if !want(summary) {
-				continue
-			}
-			boot, err := call[Boot](ctx, c, origin, PathBoot, Boot{Digest: digest, ID: summary.ID})
-			if err == nil {
-				err = take(boot)
-			}
-			if err != nil && !errors.Is(err, ErrNotFound) { // a newer boot may have displaced it
-				return err
-			}
+	list, err := call[[]profile.Summary](ctx, c, c.origins[0], PathBoots, digest)
+	for _, summary := range list {
+		if !want(summary) {
+			continue
+		}
+		boot, err := call[Boot](ctx, c, c.origins[0], PathBoot, Boot{Digest: digest, ID: summary.ID})
+		if err == nil {
+			err = take(boot)
+		}
+		if err != nil && !errors.Is(err, ErrNotFound) { // a newer boot may have displaced it
+			return err
 		}
 	}
 	return err

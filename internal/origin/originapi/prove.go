@@ -2,7 +2,6 @@ package originapi
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -36,14 +35,15 @@ func (c *Client) Check(ctx context.Context, progress func(read, total int64)) (O
 	}
 	var mu sync.Mutex
 	var sum Proven
-	proofs, proofErr := AtOnce(c.origins, func(origin string) (Proven, error) {
-		var last Proven
-		return c.proveStore(ctx, origin, func(now Proven) {
+	proofs, proofErr := AtOnce(c.origins, func(origin string) (last Proven, err error) {
+		err = poll(ctx, c, origin, PathProveStore, nil, func(now Proven) bool {
 			mu.Lock()
 			defer mu.Unlock()
 			sum.Read, sum.Total, last = sum.Read+now.Read-last.Read, sum.Total+now.Total-last.Total, now
 			progress(sum.Read, sum.Total)
+			return now.Done
 		})
+		return last, err
 	})
 	all, err := c.replaceable(ctx) // the farm has gone on meanwhile
 	if proofErr != nil {
@@ -89,18 +89,4 @@ func shortfall(proof Proven, proofs map[string]Proven, all Overview) []string {
 		}
 	}
 	return lacks
-}
-
-func (c *Client) proveStore(ctx context.Context, origin string, progress func(Proven)) (state Proven, err error) {
-	body, err := c.post(ctx, origin, PathProveStore, nil)
-	if err != nil {
-		return state, err
-	}
-	defer body.Close()
-	for states := json.NewDecoder(body); !state.Done; progress(state) {
-		if err := states.Decode(&state); err != nil {
-			return state, c.unreachable(origin, err)
-		}
-	}
-	return state, nil
 }
