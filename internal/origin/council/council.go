@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"swarmboot/internal/origin/council/member"
+	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/statefile"
 	"swarmboot/internal/platform/vfs"
 )
@@ -139,23 +140,12 @@ func (c *Council) flush() {
 }
 
 func (c *Council) tick() {
-	for interval := time.Duration(0); c.sleep(c.ctx, interval); {
+	for interval := time.Duration(0); retry.Sleep(c.ctx, interval); {
 		c.update(func() {
 			c.member.Tick()
 			interval = c.member.Interval()
 		})
 	}
-}
-
-// sleep reports whether the time passed before the context ended.
-func (c *Council) sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-	case <-c.ctx.Done():
-	}
-	return false
 }
 
 func (c *Council) save(log *member.Log) {

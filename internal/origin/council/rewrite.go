@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"time"
+
+	"swarmboot/internal/platform/retry"
 )
 
 // Rewrite returns once both files have been written anew, in case they have been damaged or deleted under the running member.
@@ -19,7 +21,7 @@ func (c *Council) Rewrite(ctx context.Context) error {
 		if written {
 			_, err := (&files{fs: c.files.fs, dir: c.files.dir}).read()
 			return err
-		} else if !c.sleep(ctx, 5*time.Millisecond) {
+		} else if c.ctx.Err() != nil || !retry.Sleep(ctx, 5*time.Millisecond) {
 			return cmp.Or(c.Status().Problem, ctx.Err(), errClosed)
 		}
 	}

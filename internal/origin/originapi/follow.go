@@ -86,7 +86,6 @@ type following struct {
 	client *Client
 	run    string
 	merged *merger
-	storms storms
 	// unheard counts the origins that have yet to welcome this run.
 	unheard atomic.Int32
 }
@@ -139,7 +138,6 @@ func (f *following) follow(ctx context.Context, origin string) {
 			return
 		}
 		f.merged.lose(origin)
-		f.storms.set(origin, false, f.OnStorm)
 		f.client.absent.Store(origin, err)
 		if complaint == "" { // this is the first failure in a row
 			_, sums := f.roster()
@@ -235,7 +233,6 @@ func (f *following) checkIn(ctx context.Context, origin string, returning bool, 
 		if err := f.matchRevocations(ctx, origin, update.Revoked, &tried); err != nil {
 			return err
 		}
-		f.storms.set(origin, update.Storm, f.OnStorm)
 		if err := ledger.Keep(update.Receipt); err != nil {
 			return err
 		}
@@ -337,4 +334,19 @@ func (f *following) sendPulses(ctx context.Context, to *json.Encoder, id string,
 			return
 		}
 	}
+}
+
+// ReportNow has Follow send the host's report without waiting for its period, because someone is waiting for what it says.
+func (c *Client) ReportNow() {
+	for _, origin := range c.origins {
+		select {
+		case c.reportDue(origin) <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (c *Client) reportDue(origin string) chan struct{} {
+	due, _ := c.reports.LoadOrStore(origin, make(chan struct{}, 1))
+	return due.(chan struct{})
 }

@@ -14,6 +14,7 @@ import (
 type view struct {
 	members map[string]grid.Member
 	settled bool
+	storm   bool
 	images  map[string]store.Record
 }
 
@@ -25,6 +26,7 @@ type merger struct {
 	views  map[string]*view // by origin
 	roster []grid.Member    // sorted by address
 	sums   *RosterSums      // of the roster; nil until they are needed again
+	storm  bool             // any origin says that one is on
 	told   bool             // OnRoster has been called
 	images []store.Record   // nil until an origin has spoken
 }
@@ -56,6 +58,8 @@ func (m *merger) apply(origin string, u Update) {
 		v = &view{members: map[string]grid.Member{}, images: map[string]store.Record{}}
 		m.views[origin] = v
 	}
+	v.storm = u.Storm
+	m.mergeStorms()
 	touched := slices.Clone(u.Gone)
 	for _, addr := range u.Gone {
 		delete(v.members, addr)
@@ -87,6 +91,7 @@ func (m *merger) lose(origin string) {
 	defer m.mu.Unlock()
 	if m.views[origin] != nil {
 		delete(m.views, origin)
+		m.mergeStorms()
 		m.reconsider(m.addresses())
 	}
 }
@@ -165,5 +170,13 @@ func (m *merger) mergeImages() {
 	m.images = append([]store.Record{}, images...)
 	if !same && m.follower.OnImages != nil {
 		m.follower.OnImages(slices.Clone(images))
+	}
+}
+
+func (m *merger) mergeStorms() {
+	on := slices.ContainsFunc(slices.Collect(maps.Values(m.views)), func(v *view) bool { return v.storm })
+	if on != m.storm && m.follower.OnStorm != nil {
+		m.storm = on
+		m.follower.OnStorm(on)
 	}
 }

@@ -60,10 +60,7 @@ func (c *Client) Origins() []string { return slices.Clone(c.origins) }
 
 // CheckedIn lists the origins with which Follow has not failed since it last checked in.
 func (c *Client) CheckedIn() []string {
-	return slices.DeleteFunc(c.Origins(), func(origin string) bool {
-		_, absent := c.absent.Load(origin)
-		return absent
-	})
+	return slices.DeleteFunc(c.Origins(), func(origin string) bool { return !c.present(origin) })
 }
 
 // Absence says why the host is checked in with no origin. It is nil if it is checked in with any.
