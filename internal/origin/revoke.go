@@ -151,10 +151,10 @@ func (o *Origin) exchangeRevocations(_ *http.Request, offer originapi.Revocation
 	return ring.Revocations(), nil
 }
 
-func (o *Origin) pullRevocations(ctx context.Context, member string) error {
+func (o *Origin) pullRevocations(ctx context.Context, member string, over *originapi.Client) error {
 	ctx, cancel := context.WithTimeout(ctx, pullTimeout)
 	defer cancel()
-	learned, err := o.peers.control(member).PullRevocations(ctx)
+	learned, err := over.PullRevocations(ctx)
 	if learned {
 		o.spreadRevocations()
 	}
@@ -165,7 +165,9 @@ func (o *Origin) pullRevocations(ctx context.Context, member string) error {
 }
 
 func (o *Origin) pullAllRevocations() error {
-	_, _ = originapi.AtOnce(o.otherMembers(), func(member string) (any, error) { return nil, o.pullRevocations(o.ctx, member) })
+	_, _ = originapi.AtOnce(o.otherMembers(), func(member string) (any, error) {
+		return nil, o.pullRevocations(o.ctx, member, o.peers.control(member))
+	})
 	return nil // the origin's health tells of a member that does not answer
 }
 
@@ -173,7 +175,8 @@ func (o *Origin) pullAllRevocations() error {
 // before it can confirm a lookup or make a change.
 func (o *Origin) callCouncil(ctx context.Context, member string, message []byte) ([]byte, error) {
 	if _, pulled := o.keyBook.pulled.Load(member); !pulled {
-		if err := o.pullRevocations(ctx, member); err != nil {
+		// A second connection would make the log queue twice behind the hosts that return after a restart.
+		if err := o.pullRevocations(ctx, member, o.peers.council(member)); err != nil {
 			return nil, err
 		}
 	}
