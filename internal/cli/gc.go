@@ -57,7 +57,8 @@ func (c *gcCommand) Run(e *env) error {
 		return err
 	}
 	defer client.Close()
-	result, err := client.CollectAloud(e.ctx, retention, func(why error) { e.log.Warn("waiting", "for", why) })
+	retention.Waiting = func(why error) { e.log.Warn("waiting", "for", why) }
+	result, err := client.Collect(e.ctx, retention)
 	if err != nil {
 		return err
 	}

@@ -91,7 +91,7 @@ func TestGCSaysWhichPublishItWaitsFor(t *testing.T) {
 	defer must.Get(s.store.Pin(t.Context()))()
 	ctx, giveUp := context.WithCancelCause(t.Context())
 	defer giveUp(nil)
-	_, err := r.client(keys.Publisher).CollectAloud(ctx, originapi.Retention{}, giveUp)
+	_, err := r.client(keys.Publisher).Collect(ctx, originapi.Retention{Waiting: giveUp})
 	want := "origin " + s.addr + ": gc has to wait for the publishes under way: one with --store on the origin's machine"
 	if said := fmt.Sprint(context.Cause(ctx)); err == nil || !strings.HasPrefix(said, want) {
 		t.Errorf("gc said %q, and gave %v", said, err)

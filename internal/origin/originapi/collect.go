@@ -58,6 +58,8 @@ type Retention struct {
 	KeepTagged *int           // nil = DefaultKeepTagged
 	Grace      *time.Duration // nil = catalog.DefaultGrace
 	DryRun     bool
+	// Waiting, if set, hears why Collect waits, at most once for each origin, and perhaps concurrently.
+	Waiting func(why error)
 }
 
 // Collected is what Collect did, or would do.
@@ -69,12 +71,7 @@ type Collected struct {
 
 // Collect removes the old images that nothing needs, and has every origin free what the trash can give up.
 func (c *Client) Collect(ctx context.Context, r Retention) (Collected, error) {
-	return c.CollectAloud(ctx, r, func(error) {})
-}
-
-// CollectAloud is Collect that says why it waits, at most once for each origin, and perhaps concurrently.
-func (c *Client) CollectAloud(ctx context.Context, r Retention, waiting func(why error)) (Collected, error) {
-	run := collector{Retention: r, waiting: waiting}
+	run := collector{Retention: r}
 	run.Retired = catalog.Retired{Removed: []string{}, InUse: []string{}, Tagged: []string{}}
 	var err error
 	run.Quorum, err = c.convene(ctx, 0, Purpose{Freeing: true})
@@ -99,7 +96,6 @@ type collector struct {
 	Retention
 	Collected
 	meeting Meeting
-	waiting func(why error)
 	tried   []catalog.Command // so far in a dry run
 }
 
@@ -204,8 +200,8 @@ func (c *collector) collectEach(ctx context.Context, request Collection) (map[st
 				return report, err
 			case time.Since(began) > collectTimeout:
 				return report, retry.Later(fmt.Errorf("gave up after %v: %w", collectTimeout, err))
-			case first:
-				c.waiting(err)
+			case first && c.Waiting != nil:
+				c.Waiting(err)
 			}
 		}
 	})

@@ -8,7 +8,6 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"log/slog"
-	"os"
 	"slices"
 	"syscall"
 
@@ -82,15 +81,6 @@ func ReadOrSetAside[T any](disk vfs.FS, path string, version int, log *slog.Logg
 		return value, disk.Rename(path, path+damagedSuffix)
 	}
 	return value, err
-}
-
-// MarkLost treats a file that should exist, and does not, as one that was set aside.
-func MarkLost(disk vfs.FS, path string) error {
-	file, err := disk.OpenFile(path+damagedSuffix, os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
-	}
-	return file.Close()
 }
 
 // CheckIntact fails from when a file is set aside until the operator accepts the loss.
