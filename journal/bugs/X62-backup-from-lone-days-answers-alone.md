@@ -22,6 +22,18 @@ its answer as unconfirmed, and so takes no tag. Two addresses of one origin stil
 Commit 78ca814e went further, and doubted every origin that had started alone. That also covers a snapshot from after a retirement. But it stopped every tag when the last of a pair restarted while hosts still listed the
 retired origin, which `TestAPairShrinksToOneAndGrowsAgain` forbids. That state is ordinary, since changing `origins` means restarting every node. So 26a9a692 took it out.
 
+The other members did not even have to be down. They call once a second, as hosts do, and the origin gave tags from its first moment. A lone origin now gives no tag in its first 1.5 s, as it already made no change then.
+So a member or a host with a receipt that is running and can reach it is normally heard first. That is a wait and no proof: a caller whose dial hangs, as when the origin's machine was off, can take some seconds longer.
+Names do not wait.
+
+## How the rest is loud
+
+- At each start alone with tags, the origin warns that nothing confirms them, and names its last move and the cure. It cannot know whether it is on a snapshot, so every lone origin logs this line.
+- When a host shows a later receipt, the origin refuses tags and changes.
+- When another member brings a later log, the origin logs an error that names each tag which it has given alone. `farm` and the live page show that as its problem for a minute.
+
+The job that gets the old image is not told, since the same warning would go to every job of every lone origin.
+
 ## Why no design closes the rest
 
 Take two histories. In the first, an origin is alone, and restarts. In the second, it gains a member, a tag moves, and it is put back on a snapshot of its disk and settings from the moment of that restart, while the other member is down.
@@ -31,6 +43,12 @@ must be the tag, or no lone origin could ever restart. In the second that answer
 Hosts never name witnesses, so this is also the case of a lone origin that has gained only those. With a forgotten member in both histories, it is the case of a host that still names that member.
 A clock does not help, since a long stop looks the same. Only state that no snapshot includes can tell them apart, such as a counter in a TPM or a second member, and a lone origin is promised to need neither.
 
+## Is it one of the cases that the log's design lists as impossible?
+
+No. That list has "every copy of an entry is rolled back", and here a copy survives on a member that is down. The design even claims this case, since only one member has lost state. It overlooked that a snapshot
+also rolls back the list of members and `peers`. But no running machine can tell this case from the listed one, in which the other member's disk is destroyed. So it is a further impossible case, by the argument above, with the same alarm.
+
 ## Test
 
-`x62-backup-from-lone-days-answers-alone.sh` shows the rest, and its host now names one origin. `TestAHostDoubtsAnOriginOnASnapshotFromItsLoneDays` and `TestABackupFromWhileAPeerWasForgottenWaitsForThatPeer` cover what is fixed.
+`x62-backup-from-lone-days-answers-alone.sh` shows the rest, and its host now names one origin. `TestAHostDoubtsAnOriginOnASnapshotFromItsLoneDays`,
+`TestAnOriginOnASnapshotFromItsLoneDaysWaitsForCallsAndThenOwnsUp` and `TestABackupFromWhileAPeerWasForgottenWaitsForThatPeer` cover what is fixed.

@@ -81,4 +81,4 @@ So it would hide a repair that fails wrongly for an unfinished early image alone
 
 Direct reads, the cache's file names, the two queues of leaves and `SetReport` were only read, and their tests run ten times with `-race`.
 A direct read returns its buffer only after the kernel has finished and the bytes are copied out. If a host's clock is set back while it has two check-ins open,
-`SetReport` drops its reports until one of them ends or the clock catches up.
+`SetReport` dropped its reports until one of them ended or the clock caught up. It now orders reports by the check-ins that brought them, and reads no date.

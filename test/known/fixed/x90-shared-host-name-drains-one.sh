@@ -1,5 +1,5 @@
 #!/bin/bash
-# Two hosts have one name, and one origin has heard of only one of them. `drain NAME` drains that one. With CONTROL=1 both origins know both.
+# Two hosts have one name, and one origin has heard of only one of them. `drain NAME` must refuse. With CONTROL=1 both origins know both.
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed.
 set -u
 SB=$(realpath "${1:?path of swarmboot}"); W=$(mktemp -d); cd "$W" || exit 2
