@@ -16,9 +16,13 @@ func TestAnOriginOnASnapshotFromItsLoneDaysWaitsForCallsAndThenOwnsUp(t *testing
 	t.Parallel()
 	r, ctx := newRig(t, 1), t.Context()
 	first := r.origins[0]
+	lookUp := func(tag string) {
+		reader := r.client(keys.Reader, first)
+		eventually(t, "it gives "+tag, func() bool { _, err := reader.Resolve(ctx, catalog.Ref{Name: tag}); return err == nil })
+	}
 	r.publishTagged("rc1", numbered(1), "latest", "stable", "unused")
 	snapshot := r.backup()[0]
-	must.Get(r.client(keys.Reader).Resolve(ctx, catalog.Ref{Name: "latest"}))
+	lookUp("latest")
 	second := r.add(false)
 	r.listPeers()
 	r.start()
@@ -29,9 +33,8 @@ func TestAnOriginOnASnapshotFromItsLoneDaysWaitsForCallsAndThenOwnsUp(t *testing
 	first.peers = nil
 	began := time.Now()
 	first.startOn(snapshot)
-	for _, tag := range []string{"latest", "stable"} {
-		must.Get(r.client(keys.Reader, first).Resolve(ctx, catalog.Ref{Name: tag}))
-	}
+	lookUp("latest")
+	lookUp("stable")
 	if waited := time.Since(began); waited < returnTime {
 		t.Errorf("it gave a tag %v after its start, before a member that runs is sure to have called", waited)
 	}
