@@ -5,6 +5,7 @@ import (
 	"context"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
@@ -17,6 +18,8 @@ const (
 	// segmentBytes is the length of a held segment, and the step by which others grow. Lengths have no effect on the result.
 	segmentBytes = 2 << 20
 	windowBytes  = piece.MaxPlain + segmentBytes
+	// windowStep divides every window's length, so that shorter windows can be reused too.
+	windowStep = 128 << 10
 	// skimBytes makes the few pieces that are guessed wrongly, at a segment's start, 2% of it.
 	skimBytes = 16 << 20
 
@@ -37,9 +40,10 @@ const (
 // the pieces that are wanted. That pays while most are not, and if a read of the input costs only a copy.
 // Skimming comes first, since it goes on while the destination prepares its first answer.
 type room struct {
-	held    *semaphore.Weighted // the bytes of windows in use
-	windows chan []byte         // for held segments of full length
-	unmade  int                 // windows; only the one goroutine that calls enter makes them
+	held    *semaphore.Weighted                 // the bytes of windows in use
+	windows chan []byte                         // for held segments of full length
+	unmade  int                                 // windows; only the one goroutine that calls enter makes them
+	shorter [windowBytes / windowStep]sync.Pool // of *[]byte: the other windows, by their length in steps
 	skimmed chan struct{}
 	cores   chan struct{} // for skimming and compressing, whose memory stays in cache only if they take no turns
 
@@ -92,9 +96,13 @@ func (r *room) enter(ctx context.Context, s *segment, wanted int64) (most int, e
 
 // takeWindow counts bytes and not segments. A delta has thousands of short ones, and each waits for several round trips.
 func (r *room) takeWindow(ctx context.Context, size int64) ([]byte, error) {
+	size = (size + windowStep - 1) / windowStep * windowStep
 	if err := r.held.Acquire(ctx, size); err != nil {
 		return nil, err
 	} else if size < windowBytes {
+		if window, reused := r.shorter[size/windowStep].Get().(*[]byte); reused {
+			return *window, nil
+		}
 		return make([]byte, size), nil
 	}
 	if len(r.windows) == 0 && r.unmade > 0 {
@@ -129,6 +137,8 @@ func (r *room) leave(s *segment) {
 	size := len(s.window)
 	if size == windowBytes {
 		r.windows <- s.window
+	} else {
+		r.shorter[size/windowStep].Put(new(s.window))
 	}
 	s.window = nil // A finished segment may wait long for its turn in the index.
 	r.held.Release(int64(size))

@@ -137,6 +137,8 @@ func (c *Client) LookUp(ctx context.Context, origin, word string) (store.Record,
 
 // Piece reads one from the first origin that has a sound copy.
 func (c *Client) Piece(ctx context.Context, name piece.Name) ([]byte, error) {
+	buf := piece.NewBuffer(piece.MaxStored)
+	defer piece.Recycle(buf)
 	for _, origin := range c.origins {
 		body, err := c.postJSON(ctx, origin, PathPieces, []piece.Name{name})
 		if errors.Is(err, ErrRefused) { // a contributor may not read
@@ -144,10 +146,10 @@ func (c *Client) Piece(ctx context.Context, name piece.Name) ([]byte, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		_, stored, err := readPiece(body, new([piece.MaxStored]byte))
+		_, stored, err := readPiece(body, (*[piece.MaxStored]byte)(buf))
 		body.Close()
 		if err == nil && piece.Sum(stored) == name {
-			return stored, nil
+			return bytes.Clone(stored), nil
 		} else if err != nil && !errors.Is(err, io.EOF) {
 			return nil, c.unreachable(origin, err)
 		}
