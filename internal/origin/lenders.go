@@ -4,9 +4,12 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"io"
 	"net/http"
+	"sync"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/originapi"
 )
 
@@ -14,10 +17,15 @@ import (
 const maxPulls = 256
 
 // A lender is an early publisher, from which the origin pulls the pieces that hosts ask for before the upload has brought them.
-// Those are passed on and not stored, since the upload brings every piece anyway.
+// The origin also keeps those, so that they cross the publisher's link only once. It may fail to keep any of them,
+// since the publisher offers every piece before the image is whole. See journal/early-publish.md.
 type lender struct {
 	demand, prefetch chan pull
 	gone             <-chan struct{}
+
+	pulled      chan []byte // on their way to the store, as AppendPiece writes them
+	stopKeeping context.CancelFunc
+	kept        chan struct{} // closed once keeping has stopped, and the pieces are committed
 }
 
 type pull struct {
@@ -33,7 +41,10 @@ func (o *Origin) borrow(w http.ResponseWriter, r *http.Request) error {
 	}
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
-	l := &lender{make(chan pull), make(chan pull), ctx.Done()}
+	keeping, stopKeeping := context.WithCancel(ctx)
+	l := &lender{demand: make(chan pull), prefetch: make(chan pull), gone: ctx.Done(),
+		pulled: make(chan []byte, maxPulls), stopKeeping: stopKeeping, kept: make(chan struct{})}
+	o.tasks.Go(func() { l.keep(keeping, o.store) })
 	lease.lender.Store(l)
 	asked := make(chan pull, maxPulls)
 	defer close(asked)
@@ -43,6 +54,7 @@ func (o *Origin) borrow(w http.ResponseWriter, r *http.Request) error {
 			if stored, err := originapi.ReadLent(answers, p.name, buf); err != nil {
 				cancel()
 			} else {
+				l.offerToStore(p.name, stored)
 				p.answer <- bytes.Clone(stored)
 			}
 		}
@@ -58,6 +70,59 @@ func (o *Origin) borrow(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	return nil
+}
+
+// offerToStore drops a piece if the disk is behind, since guests wait for the pulls that follow.
+func (l *lender) offerToStore(name piece.Name, stored []byte) {
+	if stored == nil {
+		return
+	}
+	select {
+	case l.pulled <- originapi.AppendPiece(nil, name, stored):
+	default:
+	}
+}
+
+// keep stores the pieces that are pulled before ctx ends.
+func (l *lender) keep(ctx context.Context, st *store.Store) {
+	defer close(l.kept)
+	var storing sync.WaitGroup
+	defer storing.Wait()
+	stream, pieces := io.Pipe()
+	defer pieces.Close()
+	storing.Go(func() {
+		defer stream.Close()
+		_, _ = originapi.StorePieces(st, stream, nil) // the upload meets any failure
+	})
+	for ctx.Err() == nil {
+		select {
+		case frame := <-l.pulled:
+			_, _ = pieces.Write(frame)
+		case <-ctx.Done():
+		}
+	}
+	for range len(l.pulled) {
+		_, _ = pieces.Write(<-l.pulled)
+	}
+}
+
+// gatherLent serves originapi.PathGather.
+func (o *Origin) gatherLent(r *http.Request, lent []piece.Name) (none struct{}, _ error) {
+	lease, err := o.leases.of(r)
+	if err != nil {
+		return none, err
+	}
+	if l := lease.lender.Load(); l != nil {
+		l.stopKeeping()
+		select {
+		case <-l.kept:
+		case <-r.Context().Done():
+		}
+	}
+	for _, peer := range o.others {
+		_ = peer.CopyPieces(r.Context(), o.store, lent) // the publisher sends what is still lacking
+	}
+	return none, nil
 }
 
 // next takes the most urgent pull, if there is one or wait is set.

@@ -14,6 +14,7 @@ import (
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/internal/upload"
 	"swarmboot/test/must"
 )
@@ -124,5 +125,65 @@ func TestALenderThatHangsOrLiesSpoilsNoPull(t *testing.T) {
 	must.Get(lease.Take(t.Context()))
 	if lease.Ready(t.Context(), r.publish("rc", tinyImage), originapi.Indexed) == nil {
 		t.Error("an index alone is enough, although nobody lends the pieces")
+	}
+}
+
+// pulledFirst has each of the last pieces pulled by one origin, while the origins' disks hold up the bulk.
+type pulledFirst struct {
+	*upload.Upload
+	rig *rig
+
+	mu    sync.Mutex
+	names []piece.Name
+	adds  []func() error
+}
+
+func (p *pulledFirst) Add(name piece.Name, stored []byte, content store.Content) error {
+	if index.IsPage(stored) {
+		return p.Upload.Add(name, stored, content)
+	}
+	stored = bytes.Clone(stored)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.names, p.adds = append(p.names, name), append(p.adds, func() error { return p.Upload.Add(name, stored, content) })
+	return nil
+}
+
+func (p *pulledFirst) Finish(ctx context.Context, record store.Record) (store.Record, error) {
+	t, origins := p.rig.t, p.rig.origins
+	var mends []func()
+	for _, s := range origins {
+		mends = append(mends, s.hangOn(func(op crashfs.Op) bool { return op.Kind == crashfs.ReadDir })) // An offer lists the packs.
+	}
+	for _, add := range p.adds {
+		must.Pass(t, add())
+	}
+	for i, name := range p.names[len(p.names)-maxPulls:] {
+		if piece.Sum(origins[i%len(origins)].pull(ctx, name, piece.Demand)) != name {
+			t.Errorf("piece %s was not lent", name)
+		}
+	}
+	for _, mend := range mends {
+		mend()
+	}
+	return p.Upload.Finish(ctx, record)
+}
+
+func TestAPulledPieceIsNotSentAgain(t *testing.T) {
+	t.Parallel()
+	for least, copies := range map[int]int{0: 1, 2: 2} { // With --min-origins, the publisher sends each origin its own copy.
+		r := newRig(t, 2)
+		u := must.Get(upload.Start(t.Context(), r.client(keys.Publisher), upload.Options{Least: least, Name: "rc2", Early: true}))
+		record := must.Get(publish.Run(t.Context(), publish.Config{Stream: bytes.NewReader(earlyImage), Name: "rc2",
+			To: func(context.Context) (publish.Destination, error) { return &pulledFirst{Upload: u, rig: r}, nil }}))
+		if most := copies * len(earlyImage) * 101 / 100; u.Sent() > int64(most) {
+			t.Errorf("with least %d the publisher sent %d bytes, and %d were enough", least, u.Sent(), most)
+		}
+		r.restore(r.backup())
+		for _, s := range r.origins {
+			if !s.hasData(record) {
+				t.Errorf("with least %d, %s lacks pieces after a power cut", least, s.addr)
+			}
+		}
 	}
 }

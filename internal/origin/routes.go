@@ -55,6 +55,7 @@ func (o *Origin) routes() http.Handler {
 	route(originapi.PathUpload, o.upload, keys.Publisher, keys.Contributor, keys.Origin)
 	route(originapi.PathRelay, o.relay, adders...)
 	route(originapi.PathLend, o.borrow, keys.Publisher)
+	route(originapi.PathGather, answer(o.gatherLent), keys.Publisher)
 	route(originapi.PathReady, answer(o.ready), adders...)
 	route(originapi.PathChange, answer(o.change), adders...)
 	route(originapi.PathShelve, answer(o.offerImage), adders...)

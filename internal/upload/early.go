@@ -2,6 +2,7 @@ package upload
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	stormGap = 20 * time.Millisecond
 	// earlyBatchBytes is small, since the batches under way cannot yield.
 	earlyBatchBytes = 512 << 10
+	// gatherPieces are about 200 MB, which repays the sync that follows their copy.
+	gatherPieces = 8192
 )
 
 // early sends an image's index at once, and its pieces through a spool, from which the origins can also pull them.
@@ -27,6 +30,8 @@ type early struct {
 	pages   []*originapi.Stream
 	urgent  atomic.Pointer[time.Time] // when something last had to pass the bulk
 	drained chan struct{}             // closed once every piece is queued, or the transfer has failed
+
+	unpaused int // bytes that drain has queued since its last pause
 }
 
 func (u *transfer) startEarly() (*early, error) {
@@ -53,7 +58,12 @@ func (u *transfer) startEarly() (*early, error) {
 			u.background.Go(func() { lose(serve()) })
 		}
 	}
-	u.background.Go(e.drain)
+	u.background.Go(func() {
+		defer close(e.drained)
+		if err := e.drain(); err != nil {
+			e.fail(err)
+		}
+	})
 	return e, context.Cause(u.ctx)
 }
 
@@ -72,7 +82,7 @@ func (e *early) add(name piece.Name, stored []byte, content store.Content) {
 }
 
 func (e *early) lend(name piece.Name, buf *[piece.MaxStored]byte) ([]byte, error) {
-	stored, err := e.spool.find(name, buf)
+	stored, err := e.spool.lend(name, buf)
 	if stored != nil {
 		e.urgent.Store(new(time.Now()))
 		e.sent.Add(int64(len(stored)))
@@ -80,22 +90,53 @@ func (e *early) lend(name piece.Name, buf *[piece.MaxStored]byte) ([]byte, error
 	return stored, err
 }
 
-func (e *early) drain() {
-	defer close(e.drained)
-	unpaused := 0
-	err := e.spool.drain(func(name piece.Name, stored []byte, content store.Content) error {
-		quiet := time.Since(*e.urgent.Load())
-		unpaused += len(stored)
-		if unpaused >= yieldingBytes && quiet < stormGap {
-			time.Sleep(stormGap)
-			unpaused = 0
-		}
-		e.queue(name, stored, content, quiet < yieldTime)
-		return context.Cause(e.ctx)
-	})
+// drain leaves the lent pieces until last. Hosts can already get those, and copying them would take the origins' links from the pulls.
+func (e *early) drain() error {
+	lent, err := e.spool.drain(e.queueBehindPulls)
 	if err != nil {
-		e.fail(err)
+		return err
 	}
+	for offsets := range slices.Chunk(lent, gatherPieces) {
+		if err := e.offerLent(offsets); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *early) queueBehindPulls(name piece.Name, stored []byte, content store.Content) error {
+	quiet := time.Since(*e.urgent.Load())
+	e.unpaused += len(stored)
+	if e.unpaused >= yieldingBytes && quiet < stormGap {
+		time.Sleep(stormGap)
+		e.unpaused = 0
+	}
+	e.queue(name, stored, content, quiet < yieldTime)
+	return context.Cause(e.ctx)
+}
+
+// offerLent has the origins exchange some lent pieces, and then queues those like any others. So each origin reads
+// its copy before the image is whole, and is sent only what it lacks.
+func (e *early) offerLent(offsets []int64) (err error) {
+	records := make([]record, len(offsets))
+	var exchanged []piece.Name
+	for i, offset := range offsets {
+		records[i], err = e.spool.recordAt(offset)
+		if err != nil {
+			return err
+		} else if e.relays != nil { // Otherwise the command must not wait for every origin.
+			exchanged = append(exchanged, records[i].name)
+		}
+	}
+	if _, err := askAll(e.transfer, func(l originapi.Lease) ([]struct{}, error) { return nil, l.Gather(e.ctx, exchanged) }); err != nil {
+		return err
+	}
+	for _, r := range records {
+		if err := e.spool.show(r, e.queueBehindPulls); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // completeIndex follows the last add, and returns once the origins hold every page durably.

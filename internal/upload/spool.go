@@ -18,6 +18,8 @@ const (
 	// spoolChains take 8 MiB. A lookup then reads one header for each million pieces, which is about 30 GB of an image.
 	spoolChains = 1 << 20
 	spoolBuffer = 4 << 20
+	// maxLent offsets take about 10 MB, and stand for about 12 GB of pieces. Any more that are lent are also sent in their turn.
+	maxLent = 1 << 19
 	// A header has the link to the chain's previous record, the stored size, the name and the content.
 	headerBytes = 8 + 4 + len(piece.Name{}) + len(store.Content{}.Hint) + len(store.Content{}.Hash)
 )
@@ -35,10 +37,13 @@ type spool struct {
 	writing        errgroup.Group // at most one write; it keeps its first error
 	chains         []int64        // a link is 1 more than a record's offset, or 0
 	ended          bool
+	drained        int64              // drain has dealt with the records before this offset
+	lent           map[int64]struct{} // the records that were lent before drain reached them
 }
 
 // A record is a piece in a spool.
 type record struct {
+	offset   int64 // not in the header
 	previous int64
 	size     int
 	name     piece.Name
@@ -58,7 +63,7 @@ func newSpool() (*spool, error) {
 	} else if err := os.Remove(file.Name()); err != nil {
 		return nil, errors.Join(spoolError(err), file.Close())
 	}
-	s := &spool{file: file, chains: make([]int64, spoolChains)}
+	s := &spool{file: file, chains: make([]int64, spoolChains), lent: map[int64]struct{}{}}
 	s.grown.L = &s.mu
 	return s, nil
 }
@@ -74,7 +79,7 @@ func (s *spool) add(name piece.Name, stored []byte, content store.Content) error
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	chain := &s.chains[name.Key()%spoolChains]
-	s.filling = append(append(s.filling, record{*chain, len(stored), name, content}.header()...), stored...)
+	s.filling = append(append(s.filling, record{s.size, *chain, len(stored), name, content}.header()...), stored...)
 	*chain, s.size = s.size+1, s.size+int64(headerBytes+len(stored))
 	if len(s.filling) < spoolBuffer {
 		return nil
@@ -114,8 +119,8 @@ func (s *spool) end() {
 	s.grown.Broadcast()
 }
 
-// find returns a piece's stored bytes in buf, or nil if the spool lacks it.
-func (s *spool) find(name piece.Name, buf *[piece.MaxStored]byte) ([]byte, error) {
+// lend returns a piece's stored bytes in buf, or nil if the spool lacks it.
+func (s *spool) lend(name piece.Name, buf *[piece.MaxStored]byte) ([]byte, error) {
 	s.mu.Lock()
 	link := s.chains[name.Key()%spoolChains]
 	s.mu.Unlock()
@@ -124,6 +129,7 @@ func (s *spool) find(name piece.Name, buf *[piece.MaxStored]byte) ([]byte, error
 		if err != nil {
 			return nil, err
 		} else if r.name == name {
+			s.noteLent(link - 1)
 			return buf[:r.size], s.readAt(buf[:r.size], link-1+int64(headerBytes))
 		}
 		link = r.previous
@@ -131,23 +137,46 @@ func (s *spool) find(name piece.Name, buf *[piece.MaxStored]byte) ([]byte, error
 	return nil, nil
 }
 
+func (s *spool) noteLent(offset int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if offset >= s.drained && len(s.lent) < maxLent {
+		s.lent[offset] = struct{}{}
+	}
+}
+
+// A taker must not keep stored.
+type taker func(name piece.Name, stored []byte, content store.Content) error
+
 // drain shows take each piece in turn, waiting for more until end is called or take fails.
-func (s *spool) drain(take func(name piece.Name, stored []byte, content store.Content) error) error {
-	buf := make([]byte, piece.MaxStored)
+// It passes over those that have been lent by then, and returns their offsets.
+func (s *spool) drain(take taker) (lent []int64, _ error) {
 	for offset := int64(0); s.await(offset); {
 		r, err := s.recordAt(offset)
-		if err == nil {
-			err = s.readAt(buf[:r.size], offset+int64(headerBytes))
-		}
-		if err == nil {
-			err = take(r.name, buf[:r.size], r.content)
-		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 		offset += int64(headerBytes + r.size)
+		s.mu.Lock()
+		_, isLent := s.lent[r.offset]
+		s.drained = offset
+		s.mu.Unlock()
+		if isLent {
+			lent = append(lent, r.offset)
+		} else if err := s.show(r, take); err != nil {
+			return nil, err
+		}
 	}
-	return nil
+	return lent, nil
+}
+
+func (s *spool) show(r record, take taker) error {
+	stored := piece.NewBuffer(r.size)
+	defer piece.Recycle(stored)
+	if err := s.readAt(stored, r.offset+int64(headerBytes)); err != nil {
+		return err
+	}
+	return take(r.name, stored, r.content)
 }
 
 // await reports whether a record begins at an offset, once that is known.
@@ -165,7 +194,7 @@ func (s *spool) recordAt(offset int64) (r record, _ error) {
 	if err := s.readAt(header[:], offset); err != nil {
 		return r, err
 	}
-	r.previous, r.size = int64(binary.BigEndian.Uint64(header[:])), int(binary.BigEndian.Uint32(header[8:]))
+	r.offset, r.previous, r.size = offset, int64(binary.BigEndian.Uint64(header[:])), int(binary.BigEndian.Uint32(header[8:]))
 	rest := header[12+copy(r.name[:], header[12:]):]
 	copy(r.content.Hash[:], rest[copy(r.content.Hint[:], rest):])
 	if r.size > piece.MaxStored || r.previous < 0 || r.previous > offset { // the origins check the rest

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
@@ -26,33 +27,48 @@ func numbered(n int) (name piece.Name, stored []byte) {
 func TestASpoolGivesPiecesBackInOrderAndByNameWhileItFills(t *testing.T) {
 	t.Setenv("TMPDIR", t.TempDir())
 	const pieces = 500
-	s, drained, buf := must.Get(newSpool()), 0, new([piece.MaxStored]byte)
+	s, buf := must.Get(newSpool()), new([piece.MaxStored]byte)
 	defer s.Close()
+	var shown []int
+	take := func(name piece.Name, stored []byte, content store.Content) error {
+		n := int(binary.BigEndian.Uint64(name[8:]))
+		if wantName, want := numbered(n); name != wantName || !bytes.Equal(stored, want) || content != store.Describe(want) {
+			t.Errorf("piece %d is wrong", n)
+		}
+		shown = append(shown, n)
+		return nil
+	}
+	var passedOver []int64
 	var draining errgroup.Group
-	draining.Go(func() error {
-		return s.drain(func(name piece.Name, stored []byte, content store.Content) error {
-			if wantName, want := numbered(drained); name != wantName || !bytes.Equal(stored, want) || content != store.Describe(want) {
-				t.Errorf("piece %d is wrong", drained)
-			}
-			drained++
-			return nil
-		})
+	draining.Go(func() (err error) {
+		passedOver, err = s.drain(take)
+		return err
 	})
 	for n := range pieces {
 		name, stored := numbered(n)
-		if must.Get(s.find(name, buf)) != nil {
+		if must.Get(s.lend(name, buf)) != nil {
 			t.Errorf("piece %d is found too soon", n)
 		}
 		must.Pass(t, s.add(name, stored, store.Describe(stored)))
-		for _, sought := range []int{n, n / 2} {
-			if name, want := numbered(sought); !bytes.Equal(must.Get(s.find(name, buf)), want) {
+		for _, sought := range []int{n &^ 1, n / 2 &^ 1} {
+			if name, want := numbered(sought); !bytes.Equal(must.Get(s.lend(name, buf)), want) {
 				t.Errorf("piece %d is not found", sought)
 			}
 		}
 	}
 	s.end()
-	if must.Pass(t, draining.Wait()); drained != pieces || len(must.Get(os.ReadDir(os.TempDir()))) > 0 {
-		t.Errorf("%d pieces were drained, or the file has a name", drained)
+	must.Pass(t, draining.Wait())
+	if !slices.IsSorted(shown) || len(must.Get(os.ReadDir(os.TempDir()))) > 0 {
+		t.Errorf("the pieces were drained as %v, or the file has a name", shown)
+	}
+	for _, offset := range passedOver {
+		must.Pass(t, s.show(must.Get(s.recordAt(offset)), take))
+		if n := shown[len(shown)-1]; n%2 != 0 {
+			t.Errorf("piece %d was passed over, and never lent", n)
+		}
+	}
+	if distinct := slices.Compact(slices.Sorted(slices.Values(shown))); len(shown) != pieces || len(distinct) != pieces {
+		t.Errorf("%d pieces came back, and %d of them differ", len(shown), len(distinct))
 	}
 }
 

@@ -13,6 +13,15 @@ import (
 // origin wants. The request answers each in turn: with a byte 1 and the piece as AppendPiece writes it, or with a byte 0.
 const PathLend = "/lend"
 
+// PathGather has an origin store durably what it has pulled, and then copy those of a []piece.Name that it lacks from the other origins.
+// It promises nothing: the publisher still offers each of those pieces.
+const PathGather = "/gather"
+
+// Gather spares the publisher from sending again the pieces that it has lent. The origin keeps none that it pulls later.
+func (l Lease) Gather(ctx context.Context, lent []piece.Name) error {
+	return l.tell(ctx, PathGather, lent)
+}
+
 // Lend answers the origin's pulls with what find returns, which is nil for a piece that it lacks.
 // It returns once the origin listens, and serve then runs until ctx ends or the connection breaks.
 func (l Lease) Lend(ctx context.Context, find func(piece.Name) ([]byte, error)) (serve func() error, _ error) {
