@@ -30,14 +30,14 @@ func (o *Origin) identify(_ *http.Request, purpose originapi.Purpose) (originapi
 }
 
 // meet fails unless the farm can make a change now.
-func (o *Origin) meet(r *http.Request, _ struct{}) (catalog.Summary, error) {
+func (o *Origin) meet(r *http.Request, occasion originapi.Occasion) (catalog.Summary, error) {
 	ctx, cancel := context.WithTimeout(r.Context(), proposeTimeout)
 	defer cancel()
 	if err := o.confirm(ctx); err != nil {
 		return catalog.Summary{}, err
 	}
 	// Other members have repaired this one's log. If it is alone, or all were rolled back, only the hosts know.
-	if len(o.catalog.Summary().Members) == 1 || o.catalog.KnowsHosts() {
+	if len(o.catalog.Summary().Members) == 1 || o.catalog.KnowsHosts() && !occasion.Preliminary {
 		o.awaitHosts(ctx)
 	}
 	if err := o.report(ctx); err != nil {

@@ -34,7 +34,7 @@ func (q Quorum) change(ctx context.Context, command catalog.Command, path func(o
 		path = func(string) string { return PathChange }
 	}
 	for range lateTries {
-		m, meetErr := q.meet(ctx)
+		m, meetErr := q.meet(ctx, Occasion{})
 		if meetErr != nil {
 			return outcome, meetErr
 		}

@@ -76,7 +76,7 @@ func (c *Client) Collect(ctx context.Context, r Retention) (Collected, error) {
 	var err error
 	run.Quorum, err = c.convene(ctx, 0, Purpose{Freeing: true})
 	if err == nil {
-		run.meeting, err = run.meet(ctx)
+		run.meeting, err = run.meet(ctx, Occasion{})
 	}
 	if err == nil && (r.KeepLast > 0 || r.OlderThan > 0) {
 		err = run.retire(ctx)

@@ -125,7 +125,7 @@ func (l Lease) tell(ctx context.Context, path string, request any) error {
 func (c *Client) Meet(ctx context.Context, least int) (q Quorum, m Meeting, err error) {
 	q, err = c.convene(ctx, least, Purpose{})
 	if err == nil {
-		m, err = q.meet(ctx)
+		m, err = q.meet(ctx, Occasion{Preliminary: true})
 	}
 	return q, m, err
 }

@@ -17,7 +17,7 @@ import (
 // The paths with which every command that changes the farm begins.
 const (
 	PathIdentify = "/identify" // Purpose -> Identity
-	PathMeet     = "/meet"     // -> catalog.Summary, once a majority has confirmed it; fails if a change would
+	PathMeet     = "/meet"     // Occasion -> catalog.Summary, once a majority has confirmed it; fails if a change would
 )
 
 const (
@@ -144,10 +144,16 @@ type Meeting struct {
 	Origin string
 }
 
+// An Occasion says why a command meets the farm.
+type Occasion struct {
+	// Preliminary means that the command will meet it again before any change. So origins that have just started need not wait for their hosts.
+	Preliminary bool `json:"preliminary,omitempty"`
+}
+
 // meet fails unless the farm can make a change now, and the command's origins are its own.
-func (q Quorum) meet(ctx context.Context) (Meeting, error) {
+func (q Quorum) meet(ctx context.Context, occasion Occasion) (Meeting, error) {
 	for began := time.Now(); ; {
-		summaries, err := askAny[catalog.Summary](ctx, q.Client, PathMeet, nil, grace{})
+		summaries, err := askAny[catalog.Summary](ctx, q.Client, PathMeet, occasion, grace{})
 		if err != nil {
 			return Meeting{}, errors.Join(q.refusal, err)
 		}
