@@ -128,6 +128,8 @@ func TestALenderThatHangsOrLiesSpoilsNoPull(t *testing.T) {
 	}
 }
 
+const pulledPieces = 32
+
 // pulledFirst has each of the last pieces pulled by one origin, while the origins' disks hold up the bulk.
 type pulledFirst struct {
 	*upload.Upload
@@ -158,7 +160,7 @@ func (p *pulledFirst) Finish(ctx context.Context, record store.Record) (store.Re
 	for _, add := range p.adds {
 		must.Pass(t, add())
 	}
-	for i, name := range p.names[len(p.names)-maxPulls:] {
+	for i, name := range p.names[len(p.names)-pulledPieces:] {
 		if piece.Sum(origins[i%len(origins)].pull(ctx, name, piece.Demand)) != name {
 			t.Errorf("piece %s was not lent", name)
 		}
@@ -171,12 +173,13 @@ func (p *pulledFirst) Finish(ctx context.Context, record store.Record) (store.Re
 
 func TestAPulledPieceIsNotSentAgain(t *testing.T) {
 	t.Parallel()
+	image := randomImage(3, 10<<20) // The batches that can be under way hold little more than half of it.
 	for least, copies := range map[int]int{0: 1, 2: 2} { // With --min-origins, the publisher sends each origin its own copy.
 		r := newRig(t, 2)
 		u := must.Get(upload.Start(t.Context(), r.client(keys.Publisher), upload.Options{Least: least, Name: "rc2", Early: true}))
-		record := must.Get(publish.Run(t.Context(), publish.Config{Stream: bytes.NewReader(earlyImage), Name: "rc2",
+		record := must.Get(publish.Run(t.Context(), publish.Config{Stream: bytes.NewReader(image), Name: "rc2",
 			To: func(context.Context) (publish.Destination, error) { return &pulledFirst{Upload: u, rig: r}, nil }}))
-		if most := copies * len(earlyImage) * 101 / 100; u.Sent() > int64(most) {
+		if most := copies * len(image) * 101 / 100; u.Sent() > int64(most) {
 			t.Errorf("with least %d the publisher sent %d bytes, and %d were enough", least, u.Sent(), most)
 		}
 		r.restore(r.backup())
