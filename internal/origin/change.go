@@ -166,10 +166,7 @@ func (o *Origin) checkUnbound(r *http.Request, b *catalog.Binding) (err error) {
 	if _, err := o.store.Image(record.Name); errors.Is(err, store.ErrDamaged) {
 		return fmt.Errorf("what %s stands for is unknown, so remove the name, or restore its record: %w", record.Name, err)
 	}
-	if _, unknown := o.store.ByDigest(record.Parent); unknown != nil {
-		record.Parent, err = o.store.Closest(r.Context(), *record, o.isRelease)
-	}
-	return err
+	return o.chooseParent(r.Context(), record)
 }
 
 // prepareTagging fails unless hosts could boot the image from this origin.

@@ -16,6 +16,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -110,6 +111,10 @@ func (o *Origin) ready(r *http.Request, asked originapi.Ready) (none struct{}, _
 		return none, err
 	}
 	lease.Keep(record.Digest)
+	if _, unbound := o.catalog.Image(record.Name); unbound != nil && !record.Commit && callerOf(r.Context()).Role != keys.Contributor {
+		passed := o.planBeforeBinding(record)
+		defer func() { passed <- err == nil }()
+	}
 	switch asked.Extent {
 	case originapi.Indexed:
 		if lease.lender.Load() == nil {
@@ -130,6 +135,26 @@ func (o *Origin) ready(r *http.Request, asked originapi.Ready) (none struct{}, _
 		err = retry.Later(err)
 	}
 	return none, err
+}
+
+// planBeforeBinding chooses a release's parent during its check, and compiles its plan during its binding, since every attach waits for both.
+// The caller must say whether the check has passed. A plan that was made from part of an index would be kept, and be poor.
+func (o *Origin) planBeforeBinding(record store.Record) (passed chan<- bool) {
+	verdict := make(chan bool, 1)
+	o.tasks.Go(func() {
+		if o.chooseParent(o.ctx, &record) == nil && <-verdict {
+			_, _ = o.library.Plan(o.ctx, record) // whoever needs it hears of any failure
+		}
+	})
+	return verdict
+}
+
+// chooseParent replaces a parent that the store lacks with the most alike image.
+func (o *Origin) chooseParent(ctx context.Context, record *store.Record) (err error) {
+	if _, unknown := o.store.ByDigest(record.Parent); unknown != nil {
+		record.Parent, err = o.store.Closest(ctx, *record, o.isRelease)
+	}
+	return err
 }
 
 // readAhead spares ready the reading of an image that the upload will mostly consist of.
