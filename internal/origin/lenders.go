@@ -22,6 +22,7 @@ const maxPulls = 256
 type lender struct {
 	demand, prefetch chan pull
 	gone             <-chan struct{}
+	promotions       sync.Map // by the name of a prefetched piece, a channel that is closed if a guest comes to wait for it
 
 	pulled      chan []byte // on their way to the store, as AppendPiece writes them
 	stopKeeping context.CancelFunc
@@ -146,13 +147,20 @@ func (l *lender) next(wait bool) (p pull, ok bool) {
 
 func (l *lender) pull(ctx context.Context, name piece.Name, urgency piece.Urgency) []byte {
 	p, queue := pull{name, make(chan []byte, 1)}, l.prefetch
+	var promoted chan struct{}
 	if urgency == piece.Demand {
 		queue = l.demand
+	} else {
+		promoted = make(chan struct{})
+		l.promotions.Store(name, promoted)
+		defer l.promotions.CompareAndDelete(name, promoted)
 	}
 	for {
 		select {
 		case queue <- p:
-			queue = nil
+			queue, promoted = nil, nil
+		case <-promoted:
+			queue, promoted = l.demand, nil
 		case stored := <-p.answer:
 			return stored
 		case <-l.gone:
@@ -181,4 +189,15 @@ func (o *Origin) pull(ctx context.Context, name piece.Name, urgency piece.Urgenc
 		}
 	}
 	return nil
+}
+
+// promotePulls moves a piece's pulls that have yet to be sent ahead of all prefetch.
+func (o *Origin) promotePulls(name piece.Name) {
+	for _, held := range o.leases.open.Range {
+		if l := held.(*lease).lender.Load(); l != nil {
+			if promoted, waits := l.promotions.LoadAndDelete(name); waits {
+				close(promoted.(chan struct{}))
+			}
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"sync"
 	"testing"
+	"testing/synctest"
 
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
@@ -173,7 +174,7 @@ func (p *pulledFirst) Finish(ctx context.Context, record store.Record) (store.Re
 
 func TestAPulledPieceIsNotSentAgain(t *testing.T) {
 	t.Parallel()
-	image := randomImage(3, 10<<20) // The batches that can be under way hold little more than half of it.
+	image := randomImage(3, 10<<20)                      // The batches that can be under way hold little more than half of it.
 	for least, copies := range map[int]int{0: 1, 2: 2} { // With --min-origins, the publisher sends each origin its own copy.
 		r := newRig(t, 2)
 		u := must.Get(upload.Start(t.Context(), r.client(keys.Publisher), upload.Options{Least: least, Name: "rc2", Early: true}))
@@ -189,4 +190,25 @@ func TestAPulledPieceIsNotSentAgain(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAPromotedPullPassesPrefetch(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		o, held, l := new(Origin), new(lease), &lender{demand: make(chan pull), prefetch: make(chan pull)}
+		held.lender.Store(l)
+		o.leases.open.Store("early", held)
+		for number := range byte(3) {
+			go o.pull(t.Context(), piece.Name{1 + number}, piece.Soon)
+			synctest.Wait()
+		}
+		o.promotePulls(piece.Name{3})
+		o.promotePulls(piece.Name{3})
+		synctest.Wait()
+		for _, want := range []piece.Name{{3}, {1}, {2}, {}} {
+			if p, _ := l.next(false); p.name != want {
+				t.Errorf("the publisher is asked for %s, and not for %s", p.name, want)
+			}
+		}
+	})
 }

@@ -10,7 +10,8 @@
 // nothing. So has a name that is bound already, and a source that could not be read again for a piece that proves to be damaged.
 //
 // An early upload puts its pieces in a spool on the disk, so that the link does not hold up the digest. The spool drains to the
-// origins from the start, and meanwhile lends them the pieces that hosts ask for.
+// origins from the start, and meanwhile lends them the pieces that hosts ask for. The origins keep those, and copy them
+// from each other once the rest has been sent. They are then offered like any piece, so only what an origin still lacks is sent again.
 //
 // The first binding is the commit point. Any later failure is originapi.ErrUnknown, since the origins may finish by themselves.
 package upload

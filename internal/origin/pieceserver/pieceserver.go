@@ -47,8 +47,10 @@ type Config struct {
 	Direct DirectReader
 	// Pull, if set, returns a verified piece that Read lacks, or nil.
 	Pull func(context.Context, piece.Name, piece.Urgency) []byte
-	Site string
-	Log  *slog.Logger
+	// Promote, if set, hears that a guest now waits for a piece that was asked for as prefetch. It must not block.
+	Promote func(piece.Name)
+	Site    string
+	Log     *slog.Logger
 }
 
 // Stats counts what an origin has sent since it started.
@@ -197,6 +199,9 @@ func (h handler) Opened(c *link.Client) {
 }
 
 func (h handler) Received(c *link.Client, m *wire.Message) {
+	if m.Kind == wire.Promote && m.Urgency == piece.Demand && h.config.Promote != nil {
+		h.config.Promote(m.Name)
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if (m.Kind == wire.Ask || m.Kind == wire.Promote) && (m.Urgency == piece.Demand || m.Urgency == piece.Soon) {
