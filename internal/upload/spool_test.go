@@ -3,6 +3,7 @@ package upload
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -33,7 +34,7 @@ func TestASpoolGivesPiecesBackInOrderAndByNameWhileItFills(t *testing.T) {
 	take := func(name piece.Name, stored []byte, content store.Content) error {
 		n := int(binary.BigEndian.Uint64(name[8:]))
 		if wantName, want := numbered(n); name != wantName || !bytes.Equal(stored, want) || content != store.Describe(want) {
-			t.Errorf("piece %d is wrong", n)
+			return fmt.Errorf("piece %d is wrong", n)
 		}
 		shown = append(shown, n)
 		return nil
