@@ -93,7 +93,9 @@ func (e *early) lend(name piece.Name, buf *[piece.MaxStored]byte) ([]byte, error
 // drain leaves the lent pieces until last. Hosts can already get those, and copying them would take the origins' links from the pulls.
 func (e *early) drain() error {
 	lent, err := e.spool.drain(e.queueBehindPulls)
-	if err != nil {
+	if err != nil || len(lent) == 0 {
+		return err
+	} else if err := e.gather(nil); err != nil { // Each origin must have stored its own before another asks for them.
 		return err
 	}
 	for offsets := range slices.Chunk(lent, gatherPieces) {
@@ -118,18 +120,18 @@ func (e *early) queueBehindPulls(name piece.Name, stored []byte, content store.C
 // offerLent has the origins exchange some lent pieces, and then queues those like any others. So each origin reads
 // its copy before the image is whole, and is sent only what it lacks.
 func (e *early) offerLent(offsets []int64) (err error) {
-	records := make([]record, len(offsets))
-	var exchanged []piece.Name
+	records, names := make([]record, len(offsets)), make([]piece.Name, len(offsets))
 	for i, offset := range offsets {
 		records[i], err = e.spool.recordAt(offset)
 		if err != nil {
 			return err
-		} else if e.relays != nil { // Otherwise the command must not wait for every origin.
-			exchanged = append(exchanged, records[i].name)
 		}
+		names[i] = records[i].name
 	}
-	if _, err := askAll(e.transfer, func(l originapi.Lease) ([]struct{}, error) { return nil, l.Gather(e.ctx, exchanged) }); err != nil {
-		return err
+	if e.relays != nil { // Otherwise the command must not wait for every origin.
+		if err := e.gather(names); err != nil {
+			return err
+		}
 	}
 	for _, r := range records {
 		if err := e.spool.show(r, e.queueBehindPulls); err != nil {
@@ -137,6 +139,11 @@ func (e *early) offerLent(offsets []int64) (err error) {
 		}
 	}
 	return nil
+}
+
+func (e *early) gather(lent []piece.Name) error {
+	_, err := askAll(e.transfer, func(l originapi.Lease) ([]struct{}, error) { return nil, l.Gather(e.ctx, lent) })
+	return err
 }
 
 // completeIndex follows the last add, and returns once the origins hold every page durably.
