@@ -151,6 +151,20 @@ func TestARemovalBetweenTheStagesFailsThePublish(t *testing.T) {
 	}
 }
 
+func TestGCBetweenTheStagesSparesTheReusedPieces(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	r.publish("rc1", firstRelease)
+	other := r.publish("other", randomImage(2, 1<<20))
+	must.Pass(t, r.publishInStages(0, func(func()) {
+		must.Pass(t, r.remove("rc1"), r.remove("other"))
+		r.emptyTrash()
+		r.wantData(other, false)
+	}))
+	r.awaitSafe()
+	r.wantData(must.Get(r.origins[0].catalog.Image("rc2")), true)
+}
+
 func TestOnlyALeaseThatHasRereadAnImageMakesItSafe(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)
