@@ -48,7 +48,8 @@ func Start(ctx context.Context, client *originapi.Client, options Options) (*Upl
 	if err != nil {
 		return nil, err
 	}
-	t, err := startTransfer(ctx, q, options, false)
+	// Relaying needs every origin, so it is only for a command that needs them anyway.
+	t, err := startTransfer(ctx, q, options, options.Least == 0 && m.Origins > 1 && m.Origins == len(q.Origins()) && m.Origins == q.Copies())
 	if err != nil {
 		return nil, err
 	}
