@@ -15,10 +15,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/platform/gate"
@@ -124,9 +121,6 @@ func (c *Client) dial(ctx context.Context, _, addr string) (net.Conn, error) {
 	raw, err := gate.Dial(ctx, addr)
 	if err != nil {
 		return nil, err
-	}
-	if socket, err := raw.(syscall.Conn).SyscallConn(); err == nil {
-		_ = socket.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, 50_000) })
 	}
 	conn := tls.Client(ownedConn{raw, context.AfterFunc(c.life, func() { raw.Close() })}, c.transport.TLSClientConfig)
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
