@@ -25,6 +25,8 @@ const (
 	// that fills their links. So roots put off one in every putOffEvery pieces until no leaf has been read for uploadPause.
 	putOffEvery = 4
 	uploadPause = time.Second
+	// rootSpread is the time over which roots ask for a leaf's pieces. All at once, they would fill the origins' links and stall the relay.
+	rootSpread = 500 * time.Millisecond
 )
 
 // Leaf is an index page of a release that is still being published.
@@ -100,6 +102,12 @@ func (p *Placer) queuePutOff(u *upload) {
 	u.putOff = nil
 	p.uploads.mu.Unlock()
 	p.Swarm.Prefetch(0, refs, piece.Idle)
+}
+
+func (p *Placer) queueAfter(delay time.Duration, refs []piece.Ref) {
+	if len(refs) > 0 {
+		time.AfterFunc(delay, func() { p.Swarm.Prefetch(0, refs, piece.Idle) })
+	}
 }
 
 func (p *Placer) followUploads(ctx context.Context, leaves <-chan Leaf, urgency piece.Urgency) {
@@ -189,8 +197,12 @@ func (p *Placer) choose(leaf Leaf, refs, likely []piece.Ref, host standing) (hot
 		inShare := host.share.Holds(key)
 		asRoot := inShare && (isNew || !host.inUse) && p.IsRoot(key)
 		switch {
-		case wantsNew && isNew, wantsShare && inShare, asRoot && i%putOffEvery != 0:
+		case wantsNew && isNew, wantsShare && inShare:
 			take(ref, &all)
+		case asRoot && i%putOffEvery != 0:
+			var one []piece.Ref
+			take(ref, &one)
+			p.queueAfter(rootSpread*time.Duration(i)/time.Duration(len(refs)), one)
 		case asRoot:
 			take(ref, &u.putOff)
 		}

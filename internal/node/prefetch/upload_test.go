@@ -3,6 +3,7 @@ package prefetch
 import (
 	"context"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -122,6 +123,24 @@ func TestARootLeavesPartOfItsShareUntilTheUploadPauses(t *testing.T) {
 		meanwhile := f.upload(p, false, nil)
 		if all := len(f.order()); meanwhile < all*2/3 || meanwhile > all*5/6 {
 			f.Errorf("it asked for %d of %d pieces during the upload", meanwhile, all)
+		}
+	})
+}
+
+func TestARootSpreadsItsShareOfALeafOverTime(t *testing.T) {
+	scenario(t, func(f *fixture) {
+		p, _ := f.placer(third)
+		var uploading sync.WaitGroup
+		defer uploading.Wait()
+		uploading.Go(func() { f.upload(p, false, nil) })
+		askedAfter := func(pause time.Duration) int {
+			time.Sleep(pause)
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			return len(f.queued[piece.Idle])
+		}
+		if soon, later := askedAfter(rootSpread/4), askedAfter(rootSpread*2/3); soon == 0 || soon >= later {
+			f.Errorf("it asked for %d pieces of the first leaf at once, and for %d in all", soon, later)
 		}
 	})
 }
