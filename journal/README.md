@@ -1,18 +1,26 @@
 # The journal
 
-Each entry records one design decision: the problem, the options that were tried with their numbers, and what failed. An entry describes the
-time at which it was written, so where it differs from [the manual](../README.md#documentation), the manual is right. Commit de13a33 is the first
-release, efbb8a3 the second, and 352526e the third.
+Each entry records one design decision: the problem, the options that were tried with their numbers, and what failed. An entry
+describes the time at which it was written, so where it differs from [the manual](../README.md#documentation), the manual is right.
+To understand the design, read [routing](routing.md), [piece-format](piece-format.md), [steering](steering.md),
+[resident-pieces](resident-pieces.md) and [one-log](one-log.md) first.
 
-[bugs/](bugs) has a file for each bug that was known or found after the third release, named by its ID. The testers who found them are models.
-[testing/](testing) has their reports and untried leads, and [what the fixes cost together](testing/costs-and-gaps.md).
+For each part of the system, this page lists the designs that were chosen, and then those that were built and lost. `git show COMMIT`
+gives a loser's code. The entries also weigh options that were never committed. [bugs/](bugs) has a file for each bug that was known
+or found after 0.3.0, named by its ID. The testers who found them are models.
 
-To understand the design, read [routing](routing.md), [piece-format](piece-format.md), [steering](steering.md), [resident-pieces](resident-pieces.md) and
-[one-log](one-log.md) first.
+Entries name releases by commit or by order:
 
-## Moving pieces
+| Version | Commit | Also called |
+|---|---|---|
+| 0.1.0 | de13a33 | The first release |
+| 0.2.0 | efbb8a3 | The second release |
+| 0.3.0 | 352526e | The third release |
+| 0.4.0 | bd3661c | The fourth release |
 
-| Entry | Decision | Does it stand? |
+## Routes and scheduling
+
+| Entry | The design that it chose | Does it stand? |
 |---|---|---|
 | [routing](routing.md) | A piece's hash picks a delegate in each rack and one root, and every read takes that route. | The routes do, on [slots](slots.md). [scheduler](scheduler.md) replaced its rules for slow peers. |
 | [slots](slots.md) | Each rack deals 1,024 slots among its hosts by weight, so a join moves little. | Yes. |
@@ -20,161 +28,256 @@ To understand the design, read [routing](routing.md), [piece-format](piece-forma
 | [sites](sites.md) | Each site has its own grid and prefers its own origins. | Yes. |
 | [empty-hosts](empty-hosts.md) | In a warm farm, an empty host takes its share only after its first storm. | Yes. |
 | [scheduler](scheduler.md) | One lag for each peer and one deadline for each read replace a rule for each fault. | Yes, but [starvation](starvation.md) replaced its patience. |
-| [overload](overload.md) | Guests get equal shares at every hop, and a farm is sized by its guests' bandwidth. | Yes. [starvation](starvation.md) overturned its handling of hosts that are short of processors. |
-| [starvation](starvation.md) | A node's patience follows one signal, the kernel's count of its wait for a processor. | Yes. |
+| [overload](overload.md) | Guests get equal shares at every hop, and a farm is sized by its guests' bandwidth. | The equal shares do. [reservation](reservation.md) replaced its rooms, and [starvation](starvation.md) its handling of hosts that are short of processors. |
+| [starvation](starvation.md) | A node's patience follows one signal, the kernel's count of its wait for a processor. | Yes. [reservation](reservation.md) replaced its budget, and [late-reads](late-reads.md) bounds its allowance. |
 | [reservation](reservation.md) | Each guest has a reserved rate beside one window, only pieces clear a suspect, and a host that is far slower than its neighbours is gone round. | Yes. It replaces the rooms of [overload](overload.md) and the budget of [starvation](starvation.md). |
 | [late-reads](late-reads.md) | Fresh answers bound the allowance for starvation, reservations let a queue drain, and a copy between origins yields to guests. | Yes. |
 | [origin-pacing](origin-pacing.md) | An origin goes on pacing its network card, which halves the worst read of 240 hosts. | Yes. |
 | [gathering](gathering.md) | Requests to an origin gather while its link has a queue, and packs are not read ahead. | Yes. |
 | [inlets](inlets.md) | Letting only 40 hosts ask the origins, reading cached pieces unannounced, and the floors of a cold storm. | Inlets and the unannounced reads were taken out again. The floors stand. |
 | [farm-costs](farm-costs.md) | Small rows are pooled to bound a host's links, and an origin does not hash what it sends. | Yes, but unused links now close after 10 s. [overload](overload.md) and [starvation](starvation.md) correct its guesses about 1,000 nodes. |
-| [roster](roster.md) | Each host holds one open request to each origin, which carries the roster. | Yes. |
+| [cold-store](cold-store.md) | In a storm, an origin reads its disk directly, on one thread and into huge pages. | Yes. |
+| [roster](roster.md) | Each host holds one open request to each origin, which carries the roster. | Yes. Since [roster-differences](roster-differences.md) it carries only what changed. |
 | [roster-differences](roster-differences.md) | A host checks in with checksums of its roster, and returning hosts are not told of each other. | Yes. |
 | [connections](connections.md) | One package accepts and dials all connections, and strangers get a fixed share of descriptors. | Yes. |
 | [drain](drain.md) | A draining host counts as down while it has VMs, and then leaves the grid. | Yes. |
 | [comparison](comparison.md) | Why Swarmboot differs from VMTorrent, virtman, Dragonfly and DADI. | Yes. |
 
+| A design that lost | Why | Entry | Commit |
+|---|---|---|---|
+| Reads that skip their route, and go straight to an origin or to any holder | With no plan, a simulated boot took 9.3 to 10.5 s against 8.2. | [routing](routing.md) | 86c594b |
+| Guessing a link's speed from the host's own traffic | That measures demand, so the hosts that boot first look fast. | [measured-speed](measured-speed.md) | 89b05cf |
+| Sending a guest's read past an empty delegate | Giving empty hosts no share was faster. | [empty-hosts](empty-hosts.md) | ba47ad3 |
+| A window for each lane of prefetch | Boots were no faster, in runs that varied widely. | [scheduler](scheduler.md) | ea1dc02 |
+| Patience that grows while all other hosts are slow | Reads took up to 9.5 s when a neighbour then failed. | [overload](overload.md) | ce48e7e |
+| No bulk prefetch on a host that is short of processors | The origins' links then stand idle while hosts wait for a processor. | [starvation](starvation.md) | c80f00d |
+| Four more rules against late reads | None made the worst read clearly shorter. | [late-reads](late-reads.md) | 388dff7 |
+| Leaving an origin's network card to TCP | The worst read doubled. | [origin-pacing](origin-pacing.md) | ae88e26 |
+| Letting only 40 hosts ask the origins | Its cost was measured, and its gain at full size was a guess. | [inlets](inlets.md) | de07e2f |
+| Reading whole extents of packs from a cold store | It gains only when nearly every piece is wanted. | [cold-store](cold-store.md) | 055f294 |
+| Two threads for direct reads | They did not beat one. | [cold-store](cold-store.md) | b3260b8 |
+| Reading cached pages without telling Go's scheduler | A read that hangs would stop the whole process. | [farm-costs](farm-costs.md) | 7561d17 |
+
 ## Fetching ahead
 
-| Entry | Decision | Does it stand? |
+| Entry | The design that it chose | Does it stand? |
 |---|---|---|
 | [profiles](profiles.md) | The origins keep a sample of boots, merge them into one order, and translate it for a new release. | Yes. |
 | [plan-costs](plan-costs.md) | A plan is compiled from the index leaves that were read or have changed, and unasked only for a release. | Yes. |
 | [steering](steering.md) | A host fetches the hot set, follows each guest along the merged order, and reads ahead where that fails. | Yes. [filling-hosts](filling-hosts.md) has today's background fill. |
 | [slow-start](slow-start.md) | Steering starts with 8 pieces wherever a guest enters the plan, so stray reads do not crowd out the hot set. | Yes. |
+| [live-profiles](live-profiles.md) | Hosts learn from guests that are still booting. It also has a cold host's floor, and what did not lower its cost. | Yes, though it saves bytes and hardly any time. |
 | [batches](batches.md) | Bulk travels in batches. It also has the collectors of neighbouring pieces, which lost, and a cold host's floor. | Yes, though no gain in time was shown. |
 | [placement](placement.md) | Every rack holds one copy of a release, shared among its hosts. | As a first step. [filling-hosts](filling-hosts.md) overturned stopping there. |
 | [early-fetch](early-fetch.md) | Hosts fetch a release while it is being published. | The idea does. [filling-hosts](filling-hosts.md) replaced the mechanism. |
 | [filling-hosts](filling-hosts.md) | One placer fills hosts with whole images, and the origins tell it when to wait. | Yes. [earning-placement](earning-placement.md) says which images. |
 | [earning-placement](earning-placement.md) | A host places the line of releases that it follows and images with many jobs, and trickles if the farm is never quiet. | Yes. |
 | [root-shares](root-shares.md) | Every host fetches the pieces of an upload for which it is the root. | Yes. |
-| [cold-store](cold-store.md) | In a storm, an origin reads its disk directly, on one thread and into huge pages. | Yes. |
 | [commits-stay-put](commits-stay-put.md) | Hosts do not fetch a commit unasked, and "warm" means on the disk. | Yes. |
 
-## Serving a guest
+| A design that lost | Why | Entry | Commit |
+|---|---|---|---|
+| Other windows and gains for steering | They lost in a model of a storm. | [steering](steering.md) | a78991f |
+| One host of a rack collects a run of neighbouring pieces | It saved 4% of a host's processor time, and the median boot was 5% slower. | [batches](batches.md) | d2bc689 |
+| One copy of a release for the whole farm | An unforeseen read has to leave the rack. | [placement](placement.md) | 5b5f26a |
+| A fetcher of its own for uploads, with a rate limit | It was released in 0.2.0. The placer now does the same with fewer rules. | [early-fetch](early-fetch.md) | d3ebd23 |
 
-| Entry | Decision | Does it stand? |
+## Serving reads
+
+| Entry | The design that it chose | Does it stand? |
 |---|---|---|
-| [nbd-server](nbd-server.md) | The goroutine that reads a request serves it, with no hand-off. | Yes, but worker-pool changed how it waits. |
-| [dense-hosts](dense-hosts.md) | A host with many disks dedicates no thread, and runs few more than are busy. | For the number of threads. |
+| [nbd-server](nbd-server.md) | The goroutine that reads a request serves it, with no hand-off. | Yes, but [worker-pool](worker-pool.md) changed how it waits. |
+| [dense-hosts](dense-hosts.md) | A host with many disks dedicates no thread, and runs few more than are busy. | The number of threads does. [worker-pool](worker-pool.md) overturned its verdict on shared threads. |
 | [worker-pool](worker-pool.md) | A few workers wait in one epoll set, and serve every NBD connection. | Yes. |
 | [queued-requests](queued-requests.md) | Queued small reads are decoded on all cores, and queued writes share a goroutine and a receipt. | Yes. |
-| [little-memory](little-memory.md) | A set that thrashes decodes nothing ahead, large buffers are shared by all processors, and eviction stays as it is. | Yes. |
 | [vhost-user](vhost-user.md) | Each disk is also served over vhost-user-blk, straight from the guest's memory. | Yes. |
 | [longer-queues](longer-queues.md) | A queue that is longer than QEMU announced gets a spare record, and tests run with two releases of QEMU. | Yes. |
 | [awake](awake.md) | A busy node keeps idle processors out of deep sleep, and does not poll. | Yes, and [warm-storm](warm-storm.md) extends it to busy machines. |
-| [cpu](cpu.md) | Where the first release's processor time went, and why zstd stays the default. | The codec does. [resident-pieces](resident-pieces.md) replaced the data path. |
+| [cpu](cpu.md) | Where 0.1.0's processor time went, and why zstd stays the default. | The codec does. [resident-pieces](resident-pieces.md) replaced the data path. |
+
+| A design that lost | Why | Entry | Commit |
+|---|---|---|---|
+| Waiting for NBD requests in a blocking read, or by raw system calls | They took more processor time than `poll`, or gained nothing. | [nbd-server](nbd-server.md) | 6e4ba27 |
+| Shared threads, each with its own epoll set | Fewer ordinary threads gained as much. The idea came back as [worker-pool](worker-pool.md). | [dense-hosts](dense-hosts.md) | 256f177 |
+| A dense node starts with four threads, or has one for each core | The first never grew on contended cores, and the second had far more threads than could run. | [dense-hosts](dense-hosts.md) | 00cab64, eb01822 |
+| More workers, or several pools of them | They gained nothing. | [worker-pool](worker-pool.md) | d2498ad |
+| Polling an NBD socket | Keeping processors awake saves more wake-ups, for less processor time. | [awake](awake.md) | e8a0ccb |
+| Polling a guest's vhost-user rings | It helps only where processors cannot be kept awake, at six times the processor time. | [vhost-user](vhost-user.md) | 2633c67 |
+
+## Memory and the cache
+
+| Entry | The design that it chose | Does it stand? |
+|---|---|---|
 | [decoded-pieces](decoded-pieces.md) | Keep a few decoded blocks in memory, and the rest in a scratch file. | No. [resident-pieces](resident-pieces.md) replaced it. |
 | [resident-pieces](resident-pieces.md) | Decode each piece once, and reply from that memory. | Yes, but [ready-memory](ready-memory.md) replaced its rationing of memory. |
 | [ready-memory](ready-memory.md) | An idle node touches the memory that the next boot will need. | Yes, but [probation](probation.md) made that less. |
 | [probation](probation.md) | A first boot reuses the memory of pieces that its guests have passed, since first touches made storms on new VMs slow. | Yes. |
-| [live-profiles](live-profiles.md) | Hosts learn from guests that are still booting. It also has a cold host's floor, and what did not lower its cost. | Yes, though it saves bytes and hardly any time. |
 | [warm-storm](warm-storm.md) | While processors are contended, decode each piece just before it is read. | Yes. |
-| [memory-limit](memory-limit.md) | Requests, buffers and the cache's index all count against `--memory`. | Yes. |
+| [little-memory](little-memory.md) | A set that thrashes decodes nothing ahead, large buffers are shared by all processors, and eviction stays as it is. | Yes. |
+| [memory-limit](memory-limit.md) | Requests, buffers and the cache's index all count against `--memory`. | Yes. [whole-shares](whole-shares.md) changed how disks share the budget. |
 | [whole-shares](whole-shares.md) | Every disk has its whole share for requests, and `attach` refuses one that the budget cannot hold. | Yes. |
 | [cache](cache.md) | Pieces lie in segments that are evicted whole, and nothing stored is trusted. | Yes. |
 | [linger](linger.md) | New pieces wait in memory while guests boot, and are written afterwards. | Yes. They now wait in [ready memory](ready-memory.md). |
+
+| A design that lost | Why | Entry | Commit |
+|---|---|---|---|
+| Decoded pieces in a scratch file | It was released in 0.1.0. Replying from memory is faster. | [decoded-pieces](decoded-pieces.md) | dd4ca70 |
+| Taking memory only when a boot needs it | Boots took about half as long again as with memory touched beforehand. | [ready-memory](ready-memory.md) | b97f1ab |
+| A hard allowance of decoded pieces for each guest | Too many pieces were decoded twice. | [probation](probation.md) | 579d90d, d0af975 |
+| A buffer under TLS, and huge pages for Go's heap | They saved no processor time. | [live-profiles](live-profiles.md) | d0af975 |
+| GMAC to check cached pieces | It cost 32 guests 3 more CPU-seconds than XXH3. | [cache](cache.md) | 18fd922 |
+
+## Guests' writes
+
+| Entry | The design that it chose | Does it stand? |
+|---|---|---|
 | [overlay](overlay.md) | A guest's writes go to a log with a checkpoint, and not to qcow2. | Yes. |
 | [overlay-bounds](overlay-bounds.md) | An overlay's map, descriptors and stalls are bounded, and lost data is noticed. | Yes. [full-host](full-host.md) adds a bound on space. |
 | [flushes](flushes.md) | The device starts on a write that looks like a journal's commit, before its flush arrives. | Yes. |
 | [unsynced-disks](unsynced-disks.md) | A disk that cannot outlive its job is not synced. | Yes. |
 | [full-host](full-host.md) | An overlay grows only while it is at most eight times the free space. | Yes. |
 
+| A design that lost | Why | Entry | Commit |
+|---|---|---|---|
+| A log that is only appended to | Flushes are faster with zeros written ahead. | [overlay](overlay.md) | e9e17c6 |
+
 ## Disks and jobs
 
-| Entry | Decision | Does it stand? |
+| Entry | The design that it chose | Does it stand? |
 |---|---|---|
 | [node](node.md) | systemd holds the sockets over a restart, and a VM's folder appears by a rename. | Yes. [filling-hosts](filling-hosts.md) has today's warming. |
-| [one-disk-one-job](one-disk-one-job.md) | The node knows a disk's users as processes, and the first to write is the writer. | Yes. |
+| [node-boundaries](node-boundaries.md) | Disks' lives, boots, the data folder and tasks are packages apart from `Node`. | Yes. |
+| [one-disk-one-job](one-disk-one-job.md) | The node knows a disk's users as processes, and the first to write is the writer. | Yes. [unsure-clients](unsure-clients.md) settles processes that the node cannot see. |
 | [disks-that-end](disks-that-end.md) | The node ends a disk when its job's process has gone, or its time to live is over. | In part. [disk-life](disk-life.md) and [job-processes](job-processes.md) overturned who decides and what is ended. |
 | [unsure-clients](unsure-clients.md) | The node serves only processes that it can see, and deletes no disk without evidence that it knows them all. | Yes. |
 | [disk-life](disk-life.md) | One state machine in the node decides every change in a disk's life. | Yes. |
-| [job-processes](job-processes.md) | A keeper process ends everything that a job started. | Yes. |
+| [job-processes](job-processes.md) | A supervising process ends everything that a job started. | Yes. |
+| [job-verdicts](job-verdicts.md) | A job that leaves a guest on its disk has failed, a dropped guest is trouble, and placeholders belong to the innermost `run`. | Yes. |
 | [disk-at-a-path](disk-at-a-path.md) | A lasting socket is a link and a fence. A file is FUSE in a process of its own, connected while the file is open. | Yes. |
 | [several-disks](several-disks.md) | A VM's disks are slots of one overlay, under one record, so they have one life. | Yes. |
-| [job-verdicts](job-verdicts.md) | A job that leaves a guest on its disk has failed, a dropped guest is trouble, and placeholders belong to the innermost `run`. | Yes. |
 | [commit](commit.md) | The command, and not the node, publishes a disk, and reads only what changed. | Yes. |
-| [rotation](rotation.md) | Daemons report their key's step of a rotation, and `farm` lists those that differ. | Yes. |
-| [strict-settings](strict-settings.md) | One wrapper round every flag's parser refuses empty values and sizes that cannot be meant. | Yes. |
-| [contributor-keys](contributor-keys.md) | Jobs get a role that can only add images under a prefix. | Yes. |
-| [revocation](revocation.md) | The farm's key signs revocations, which members and hosts exchange outside the log. | Yes. |
-| [backups](backups.md) | A backup copies packs with no lock, keeps `gc` away for the last few, and is always a new folder. | Yes. |
-| [ordinary-machines](ordinary-machines.md) | A store's folder is private, exit code 2 means wrong settings, and config numbers are read as written. | Yes. [job-processes](job-processes.md) changed when systemd restarts a daemon. |
+| [waiting-for-images](waiting-for-images.md) | Jobs wait for an image by one long poll for each host, which is only a hint. | Yes. |
+| [origins-away](origins-away.md) | Hosts save the names and tags that origins announce, and boot from those in an outage. | Yes. |
+| [standalone](standalone.md) | `run --standalone` has a node inside the command, with a shared cache over direct links in place of the swarm. | Yes. |
+| [command-start](command-start.md) | Commands start faster within one program, and the lab stays in it. | Yes. A start costs about half of what it did, and the aim was a third. |
 
-## Images and origins
+| A design that lost | Why | Entry | Commit |
+|---|---|---|---|
+| A disk's socket is named after its VM | An old guest could reconnect to a new job's disk. | [node](node.md) | The parent of 46cbf2c |
+| Polling in the relay of a disk's file | It sped up only single small reads, and kept a processor busy. | [disk-at-a-path](disk-at-a-path.md) | 7846da4 |
+| One processor from before the libraries' initialisers | It depends on Go's order of packages, and gained nothing over the simpler way. | [command-start](command-start.md) | c7ac427 |
 
-| Entry | Decision | Does it stand? |
+## Images and publishing
+
+| Entry | The design that it chose | Does it stand? |
 |---|---|---|
 | [piece-format](piece-format.md) | Pieces are cut by content at 4 KiB blocks, compressed with zstd, and indexed by a tree. | Yes. [libzstd](libzstd.md) changed the encoder. |
 | [publish](publish.md) | An image is cut in parallel with the same digest on any number of cores, and stored in packs. | Yes. [publish-cost](publish-cost.md) changed how stored pieces are recognised. |
-| [waiting-for-images](waiting-for-images.md) | Jobs wait for an image by one long poll for each host, which is only a hint. | Yes. |
 | [publish-cost](publish-cost.md) | New pieces use a faster level of zstd, and a seal confirms an old piece without decoding it. | The seal does. [libzstd](libzstd.md) replaced the encoder, and [next-release](next-release.md) the reading of every old piece. |
 | [libzstd](libzstd.md) | libzstd compresses new pieces where there is a C compiler, and stored pieces keep their names. | Yes. |
 | [next-release](next-release.md) | Origins scrub their stores, so that a publish can trust receipts and need not read old pieces. | The scrub does. A publish [reads what it reuses](bugs/X3-publish-trusts-rotten-piece.md) again. |
 | [skimming](skimming.md) | A next release is hashed in the core's cache and holds no bytes, and origins pass new pieces on to each other. | Yes. |
-| [standalone](standalone.md) | `run --standalone` has a node inside the command, with a shared cache over direct links in place of the swarm. | Yes. |
-| [whole-examples](whole-examples.md) | The tests type the examples' commands, against a small Debian disk with cloud-init. | Yes. |
-| [export](export.md) | A reader asks the origins directly at the lowest urgency, and writes raw or qcow2 itself. | Yes. |
-| [reading-images](reading-images.md) | Swarmboot reads qcow2 itself, and refuses input that is ambiguous, in use or unproven. | Yes. |
-| [sources](sources.md) | `publish` unpacks files and pulls container disks, and `xz` is an outside program. | Yes. [judging-sources](judging-sources.md) changed the rules for bombs and ambiguous files. |
-| [proving-sources](proving-sources.md) | Bytes get a name only by a checksum, the kernel's guarantee, or two readings that agree. | Yes. |
 | [bootable-then-safe](bootable-then-safe.md) | A name is bound before the origins reread what it reuses, and its tags move afterwards. | Yes. |
 | [early-publish](early-publish.md) | With `--early`, pieces wait in a spool on the publisher's disk, and origins pull what guests ask for. | Yes. |
 | [reading-the-change](reading-the-change.md) | An overlay or a reflink copy is read only around its changes, until its cuts meet those of its base. | Yes. |
-| [source-times](source-times.md) | Each kind of source is timed beside its floor, and uncompressed VMDK, VHD, VHDX and VDI images are read in place. | Yes. |
+| [reading-images](reading-images.md) | Swarmboot reads qcow2 itself, and refuses input that is ambiguous, in use or unproven. | Yes. |
+| [sources](sources.md) | `publish` unpacks files and pulls container disks, and `xz` is an outside program. | Yes. [judging-sources](judging-sources.md) changed the rules for bombs and ambiguous files. |
+| [proving-sources](proving-sources.md) | Bytes get a name only by a checksum, the kernel's guarantee, or two readings that agree. | Yes. |
 | [judging-sources](judging-sources.md) | Every layer of a source is judged alike, and only `--force-raw` ignores a header. | Yes. |
+| [source-times](source-times.md) | Each kind of source is timed beside its floor, and uncompressed VMDK, VHD, VHDX and VDI images are read in place. | Yes. |
+| [export](export.md) | A reader asks the origins directly at the lowest urgency, and writes raw or qcow2 itself. | Yes. |
+
+| A design that lost | Why | Entry | Commit |
+|---|---|---|---|
+| A piece format of our own, called planes | It decoded up to twice as fast, but its assembly would have to be kept up for good. | [piece-format](piece-format.md) | 0401cd6 |
+| A zstd encoder of our own | It was faster, but 500 lines of bit-level code would decide every piece's name. | [publish-cost](publish-cost.md) | 252db5b |
+| A publish's heap in huge pages | The trick sometimes did not take, and the whole wait gained nothing. | [publish-cost](publish-cost.md) | e51d65e |
+| Level 9 of zstd, for fewer bytes on the links | The whole wait was no shorter. | [bootable-then-safe](bootable-then-safe.md) | 4b7ed0c |
+| No host fetches during an upload | The whole wait was no shorter. | [bootable-then-safe](bootable-then-safe.md) | 1ea16dd |
+| Holding an early upload back until the digest is known | It took 6.21 s against 6.27. | [early-publish](early-publish.md) | 41e52ff |
+| Not asking the origins about a base's index pages | It gained nothing. | [reading-the-change](reading-the-change.md) | cb74d68 |
+| Reading a source without filling the page cache | It was slower. | [source-times](source-times.md) | 3659cac |
+| More room for an overlay's segments | The publish was bound by processors. | [whole-wait](whole-wait.md) | 37421c5 |
+
+## Names, origins and collection
+
+| Entry | The design that it chose | Does it stand? |
+|---|---|---|
 | [origin-catch-up](origin-catch-up.md) | Origins agree without a leader, through claims, witnesses and holds. | Only the copying of pieces does. [catalogue](catalogue.md) replaced the rest. |
 | [removed-names](removed-names.md) | Hosts hear of removed names, so that they do not attach them from memory. | The aim does. [catalogue](catalogue.md) replaced the mechanism. |
 | [catalogue](catalogue.md) | Names, tags and hosts are facts that merge in any order, and hosts release an image before it is freed. | Only the hosts' releases do. [one-log](one-log.md) replaced the merge. |
 | [keeping-images](keeping-images.md) | A copy of a host becomes a new host, commits are counted apart, and the catalogue is bounded. | Yes, but [doubt](doubt.md) closed most of what it left open. |
 | [doubt](doubt.md) | A host is also its machine, and an origin that knows no other listens to the hosts before it decides. | The first part does. [one-log](one-log.md) replaced the rest with a trash and receipts. |
-| [one-authority](one-authority.md) | The catalogue alone says what a name means, and the store follows it. | Yes. |
+| [one-authority](one-authority.md) | The catalogue alone says what a name means, and the store follows it. | The rule does. [one-log](one-log.md) replaced the notices and the single file that upheld it. |
 | [one-log](one-log.md) | Names, tags and hosts are a state machine behind one log, and a removed image waits a week after any restart. | Yes. |
+| [council](council.md) | A Raft log whose members repair old and empty disks before they vote, and wait for a disk only to acknowledge. | Yes. |
 | [departing-hosts](departing-hosts.md) | A host leaves by ending its ID, and an ephemeral one lapses by the clock of the log. | Yes. |
 | [labels](labels.md) | Labels stay off the records that hosts get, sizes are worked out on demand, and a repeated `tag --back` undoes nothing more. | Yes. |
-| [council](council.md) | A Raft log whose members repair old and empty disks before they vote, and wait for a disk only to acknowledge. | Yes. |
+| [backups](backups.md) | A backup copies packs with no lock, keeps `gc` away for the last few, and is always a new folder. | Yes. |
+
+| A design that lost | Why | Entry | Commit |
+|---|---|---|---|
+| Origins agree without a leader, through claims and holds | It was released in 0.1.0, and replaced by the next design. | [origin-catch-up](origin-catch-up.md) | de13a33 |
+| Names and tags are facts that merge in any order | It was released in 0.2.0 to 0.4.0. A lost or restored disk could change what a name meant. See [one-log](one-log.md). | [catalogue](catalogue.md) | bd3661c |
+| `gc` marks a name as freed before it deletes anything | An origin restored from a backup could then lose data. | [fourth-check](fourth-check.md) | 03c432b |
+
+## Keys and settings
+
+| Entry | The design that it chose | Does it stand? |
+|---|---|---|
+| [contributor-keys](contributor-keys.md) | Jobs get a role that can only add images under a prefix. | Yes. |
+| [rotation](rotation.md) | Daemons report their key's step of a rotation, and `farm` lists those that differ. | Yes. |
+| [revocation](revocation.md) | The farm's key signs revocations, which members and hosts exchange outside the log. | Yes. |
+| [strict-settings](strict-settings.md) | One wrapper round every flag's parser refuses empty values and sizes that cannot be meant. | Yes. |
+| [ordinary-machines](ordinary-machines.md) | A store's folder is private, exit code 2 means wrong settings, and config numbers are read as written. | Yes. [job-processes](job-processes.md) changed when systemd restarts a daemon. |
 
 ## Watching a farm
 
-| Entry | Decision | Does it stand? |
+| Entry | The design that it chose | Does it stand? |
 |---|---|---|
 | [monitoring](monitoring.md) | Metrics are written without a library, and the origin renders the live page. | Yes. |
 | [honest-figures](honest-figures.md) | Figures count what has not finished, and a boot ends at a lull. | Yes. [live-page](live-page.md) adds that a job's end ends its boot. |
-| [origins-away](origins-away.md) | Hosts save the names and tags that origins announce, and boot from those in an outage. | Yes. |
 | [blame](blame.md) | A wait counts against the attach, the node, the origins, the peers or the disk, and a storm that is known in part says so. | Yes. |
 | [live-page](live-page.md) | An image's boots are shown storm by storm, and trouble outlasts a restart. | Yes. |
 
-## Code, tests and measurements
+## Code, the lab and tests
 
-A measurement holds for the commit that it names. [performance.md](../docs/performance.md) has the current figures.
-
-| Entry | Decision | Does it stand? |
+| Entry | The design that it chose | Does it stand? |
 |---|---|---|
 | [layout](layout.md) | The tree is in layers that the linter enforces. | Yes. |
 | [lab](lab.md) | Stand-in guests check generated blocks without holding the image. | Yes. |
 | [rival](rival.md) | The libtorrent rival lives in this repository, under the lab's guests and network. | Yes. |
 | [simulator](simulator.md) | The simulator runs the real scheduler, with processor costs fitted to real storms. | Yes. It does not predict worst reads. |
 | [farm-shapes](farm-shapes.md) | One description of an uneven farm serves real storms, the simulator and the history check. | Yes. |
-| [command-start](command-start.md) | Commands start faster within one program, and the lab stays in it. | Yes. A start costs about half of what it did, and the aim was a third. |
 | [faults](faults.md) | Each named fault has a test on real processes that makes sure it is felt. | Yes. |
 | [history-check](history-check.md) | A pure function judges a record of a farm under random faults. | Yes. [history-check-gaps](history-check-gaps.md) extends it. |
 | [history-check-gaps](history-check-gaps.md) | The check gained large images, shaped links, long faults and full caches. | Yes. |
-| [final-check](final-check.md) | What independent checks of each release found. | As a record. [commits-stay-put](commits-stay-put.md) overturned one verdict, and [third-check](third-check.md) replaced its count of descriptors. |
+| [third-check](third-check.md) | The history check gained origins that fail in turn, clones, replaced origins, failed commits and full disks. | Yes. |
+| [testing/history-with-a-log](testing/history-with-a-log.md) | The history check judges names and tags by linearizability, with witnesses, blackouts and killed commands. | Yes. |
+| [whole-examples](whole-examples.md) | The tests type the examples' commands, against a small Debian disk with cloud-init. | Yes. |
 | [unsteady-tests](unsteady-tests.md) | Planted delays find the tests that wait for the wrong event. | Yes. |
 | [ci-lanes](ci-lanes.md) | CI runs in lanes side by side, each with its own cores, network and file system. | Yes. |
-| [third-check](third-check.md) | The history check gained origins that fail in turn, clones, replaced origins, failed commits and full disks. | Yes. |
-| [fourth-check](fourth-check.md) | The promises held on 9c4537e, with clones at one address, relayed publishes and inlets too. | As a record. |
-| [testing/history-with-a-log](testing/history-with-a-log.md) | The history check judges names and tags by linearizability, with witnesses, blackouts and killed commands. | Yes. |
-| [testing/uneven-farms](testing/uneven-farms.md) | What held for sites, speeds and upgrades, and which tests failed by chance. | As a record. |
-| [testing/several-disks-and-files](testing/several-disks-and-files.md) | Eight faults of files and the libvirt hook, and what held for several disks. | As a record. |
-| [testing/dense-hosts](testing/dense-hosts.md) | Two faults of the write queue, what held under deep queues and failing disks, and five tests that failed by chance. | As a record. |
-| [testing/fleet-keys-and-labels](testing/fleet-keys-and-labels.md) | Nine faults of revocation, expiry, backups and departures, and what held for tags, ephemeral hosts and outages. | As a record. |
-| [testing/standalone-and-data-path](testing/standalone-and-data-path.md) | Six faults of standalone runs, exports, files and an example, and what held for the pool of workers and for publishing. | As a record. |
-| [testing/stages-and-changes](testing/stages-and-changes.md) | Six faults of staged publishes, `--base`, `verify` and `--wait`, and what held for overlays and reflink copies. | As a record. |
-| [real-guest](real-guest.md) | What real Linux guests showed that trace replays hide. | As a record. |
-| [one-machine-scale](one-machine-scale.md) | What grows with the farm, up to 1,000 nodes on one machine. | As a record. [farm-costs](farm-costs.md) has the cures. |
-| [separate-machines](separate-machines.md) | Storms of 400 hosts on a real network. | As a record. [overload](overload.md) and [gathering](gathering.md) follow from it. |
-| [whole-wait](whole-wait.md) | Publish and storm in one run on 40 and 400 hosts, failures at the peak, and 1,000 nodes. | As a record, with the changes that it led to. |
-| [a-machine-each](a-machine-each.md) | Storms of 400 hosts on 400 machines, beside efbb8a3. | As a record. [inlets](inlets.md) follows from it. |
-| [command-times](command-times.md) | What the everyday commands take on 400 nodes. | As a record. |
-| [manual-disagreements](manual-disagreements.md) | How 18 places where the manual contradicted itself were settled. | As a record. |
+
+## Measurements and checks
+
+These entries choose no design. Each holds for the commit that it names, and [the performance page](../docs/performance.md) has the
+current figures. [testing/](testing) has the other testers' reports, with the leads that nobody has tried.
+
+| Entry | What it records |
+|---|---|
+| [whole-wait](whole-wait.md) | Publish and storm in one run on 40 and 400 hosts, failures at the peak, and 1,000 nodes. |
+| [a-machine-each](a-machine-each.md) | Storms of 400 hosts on 400 machines, beside 0.2.0. [inlets](inlets.md) follows from it. |
+| [separate-machines](separate-machines.md) | Storms of 400 hosts on a real network. [overload](overload.md) and [gathering](gathering.md) follow from it. |
+| [one-machine-scale](one-machine-scale.md) | What grows with the farm, up to 1,000 nodes on one machine. [farm-costs](farm-costs.md) has the cures. |
+| [real-guest](real-guest.md) | What real Linux guests showed that trace replays hide. |
+| [command-times](command-times.md) | What the everyday commands take on 400 nodes. |
+| [final-check](final-check.md) | What independent checks of each release found. [commits-stay-put](commits-stay-put.md) overturned one verdict, and [third-check](third-check.md) replaced its count of descriptors. |
+| [fourth-check](fourth-check.md) | The promises held on 9c4537e, with clones at one address, relayed publishes and inlets too. |
+| [manual-disagreements](manual-disagreements.md) | How 18 places where the manual contradicted itself were settled. |
+| [testing/uneven-farms](testing/uneven-farms.md) | What held for sites, speeds and upgrades, and which tests failed by chance. |
+| [testing/several-disks-and-files](testing/several-disks-and-files.md) | Eight faults of files and the libvirt hook, and what held for several disks. |
+| [testing/dense-hosts](testing/dense-hosts.md) | Two faults of the write queue, what held under deep queues and failing disks, and five tests that failed by chance. |
+| [testing/fleet-keys-and-labels](testing/fleet-keys-and-labels.md) | Nine faults of revocation, expiry, backups and departures, and what held for tags, ephemeral hosts and outages. |
+| [testing/standalone-and-data-path](testing/standalone-and-data-path.md) | Six faults of standalone runs, exports, files and an example, and what held for the pool of workers and for publishing. |
+| [testing/stages-and-changes](testing/stages-and-changes.md) | Six faults of staged publishes, `--base`, `verify` and `--wait`, and what held for overlays and reflink copies. |
+| [testing/costs-and-gaps](testing/costs-and-gaps.md) | What the fixes of 0.4.0 cost together. |
