@@ -1,5 +1,6 @@
 // Package formats checks that this version opens what every earlier one stored.
-// Each folder in testdata was written by one version, and is never changed. The script write adds one for a release.
+// Each folder in testdata was written by the release that it is named after, and is never changed. The script write adds them.
+// The folders 1 and 2 are from builds on the way to 0.1.0 and 0.2.0.
 package formats
 
 import (

@@ -20,7 +20,7 @@ import (
 	"swarmboot/test/must"
 )
 
-// An olderStore is a copy of bd3661c's store, changed as an origin of that release would have.
+// An olderStore is a copy of 0.4.0's store, changed as an origin of that release would have.
 type olderStore struct {
 	*testing.T
 	dir string
@@ -79,7 +79,7 @@ func (s olderStore) remove(record store.Record) {
 
 func TestALogIsFoundedFromTwoOlderCataloguesThatDiffer(t *testing.T) {
 	t.Parallel()
-	f, ctx := newFarm(t, copyOf(t, "bd3661c"), 2), t.Context()
+	f, ctx := newFarm(t, copyOf(t, "0.4.0"), 2), t.Context()
 	a, b := olderStore{t, f.stores[0]}, olderStore{t, f.stores[1]}
 	want := imagesIn(a.dir)
 

@@ -15,7 +15,7 @@ import (
 )
 
 // firstRelease had no tags, jobs, commits or drain, so its fixture was made without those steps of the script write.
-const firstRelease = "de13a33"
+const firstRelease = "0.1.0"
 
 // eachRelease runs a test on each fixture that the whole script made. The others have no job or commit.
 func eachRelease(t *testing.T, test func(t *testing.T, dir string)) {
