@@ -19,17 +19,25 @@ import (
 type diskFlags struct {
 	Image string `arg:"" help:"A name or a tag, or either with @DIGEST to pin the bytes."`
 	dataFlag
-	Disk         []diskValue   `env:"-" config:"table" sep:"none" placeholder:"NAME=IMAGE" help:"Give the VM a further disk, or with NAME=blank:SIZE an empty one. Repeat it for more."`
-	ReadOnly     bool          `help:"Refuse writes to all of the VM's disks."`
-	Size         config.Size   `placeholder:"SIZE" help:"Make the first disk larger than the image; the rest reads as zeros."`
-	OverlayLimit config.Size   `placeholder:"SIZE" help:"Fail this guest's writes with ENOSPC once they fill this much of the host's disk."`
-	SocketOwner  string        `placeholder:"USER[:GROUP]" help:"Who may open the disk's socket or file (default: you, root and the node's user)."`
-	File         verbatim      `env:"-" config:"table" xor:"path" placeholder:"PATH" help:"Give the disk as an ordinary file at this path, and a further disk at PATH.NAME."`
-	Confirmed    bool          `help:"Exit 75 unless the origins can confirm that the name has not been removed, and that a tag has not moved. It overrides --stale-ok."`
-	StaleOK      bool          `name:"stale-ok" help:"If no origin can confirm a tag, take the image that this host last knew for it."`
-	Wait         time.Duration `env:"-" config:"table" placeholder:"DURATION" help:"Wait this long for an image that is not bootable yet, such as 10m, and then exit 75."`
-	Resume       bool          `xor:"old" help:"Go on with the VM's disk, although it has been written to or kept."`
-	Fresh        bool          `xor:"old" help:"If the VM has a disk, delete it and make a clean one."`
+	Disk     []diskValue `env:"-" config:"table" sep:"none" placeholder:"NAME=IMAGE" help:"Give the VM a further disk, or with NAME=blank:SIZE an empty one. Repeat it for more."`
+	ReadOnly bool        `help:"Refuse writes to all of the VM's disks."`
+	Size     config.Size `placeholder:"SIZE" help:"Make the first disk larger than the image; the rest reads as zeros."`
+	// OverlayLimit bounds one guest's writes. It is off because no size suits every job, and the node already stops the largest
+	// writer before the host is full. Set it where jobs need a fixed quota. See journal/full-host.md.
+	OverlayLimit config.Size `placeholder:"SIZE" help:"Fail this guest's writes with ENOSPC once they fill this much of the host's disk."`
+	SocketOwner  string      `placeholder:"USER[:GROUP]" help:"Who may open the disk's socket or file (default: you, root and the node's user)."`
+	// File serves programs that cannot speak NBD. It is off because it needs FUSE, and is slower than a socket. Set it for
+	// Firecracker, loop devices and the like. See journal/disk-at-a-path.md.
+	File verbatim `env:"-" config:"table" xor:"path" placeholder:"PATH" help:"Give the disk as an ordinary file at this path, and a further disk at PATH.NAME."`
+	// Confirmed keeps a job off an image that was removed or rolled back during an outage of the origins. It is off because no such
+	// job can start in the outage. Turn it on where a withdrawn build is worse than a late job. See journal/origins-away.md.
+	Confirmed bool `help:"Exit 75 unless the origins can confirm that the name has not been removed, and that a tag has not moved. It overrides --stale-ok."`
+	// StaleOK lets a job start from a bare tag while no origin answers. It is off because the tag may have moved, and the job would
+	// then test the wrong build. Turn it on where any recent build will do. See journal/origins-away.md.
+	StaleOK bool          `name:"stale-ok" help:"If no origin can confirm a tag, take the image that this host last knew for it."`
+	Wait    time.Duration `env:"-" config:"table" placeholder:"DURATION" help:"Wait this long for an image that is not bootable yet, such as 10m, and then exit 75."`
+	Resume  bool          `xor:"old" help:"Go on with the VM's disk, although it has been written to or kept."`
+	Fresh   bool          `xor:"old" help:"If the VM has a disk, delete it and make a clean one."`
 	ttlFlag
 
 	nodeIsOurs bool // it runs in this process, so the disk cannot outlive that
@@ -187,7 +195,9 @@ type attachCommand struct {
 	VM string `name:"vm" required:"" help:"The VM's name, which is also the NBD export's."`
 	diskFlags
 	Socket verbatim `env:"-" config:"table" xor:"path" placeholder:"PATH" help:"Link this path to the disk's socket, and PATH.NAME to a further disk's. Only processes that start later may connect."`
-	Format string   `enum:"uri,qemu,libvirt,blockdev,vhost-user,json" default:"uri" help:"What to print for each disk: ${enum}."`
+	// The format vhost-user answers a guest sooner than NBD does. It is not the default because the hypervisor must share the
+	// guest's memory with the node. Choose it for guests that make many small requests. See journal/vhost-user.md.
+	Format string `enum:"uri,qemu,libvirt,blockdev,vhost-user,json" default:"uri" help:"What to print for each disk: ${enum}."`
 }
 
 func (c *attachCommand) Run(e *env, line *kong.Context) error {

@@ -27,21 +27,31 @@ const leastSilence = 5 * time.Second
 
 type nodeCommand struct {
 	dataFlag
-	Listen         string        `default:":7401" placeholder:"IP:PORT" help:"Where peers connect (default: ${default})."`
-	Advertise      string        `placeholder:"HOST[:PORT]" help:"The address that peers dial (default: that of --listen, or else this machine's)."`
-	Origins        []string      `required:"" placeholder:"HOST:PORT" help:"The origins."`
-	Key            string        `default:"/etc/swarmboot/swarm.key" placeholder:"FILE" help:"A node key or the farm key (default: ${default})."`
-	Site           string        `placeholder:"NAME" help:"This host's site. A piece enters each site once."`
-	Rack           string        `help:"This host's rack. A piece enters each rack once (default: its subnet)."`
-	CacheSize      config.Size   `help:"The most that the cache keeps on disk (default: half of the room on its disk, from 20GiB to 128GiB; on tmpfs, 20GiB)."`
-	Memory         config.Size   `help:"The most memory that the node uses, apart from the kernel's buffers and guests' own. It needs 64MiB, and 8MiB for each disk (default: an eighth of the machine's, from 256MiB to 4GiB, or to 8GiB on the largest, and at most half of its cgroup's)."`
+	Listen    string   `default:":7401" placeholder:"IP:PORT" help:"Where peers connect (default: ${default})."`
+	Advertise string   `placeholder:"HOST[:PORT]" help:"The address that peers dial (default: that of --listen, or else this machine's)."`
+	Origins   []string `required:"" placeholder:"HOST:PORT" help:"The origins."`
+	Key       string   `default:"/etc/swarmboot/swarm.key" placeholder:"FILE" help:"A node key or the farm key (default: ${default})."`
+	// Site keeps reads off the links between data centres. It is off because only the operator knows where those links are, and
+	// each site takes its own copy from the origins. Set it where the farm spans slow or distant links. See journal/sites.md.
+	Site      string      `placeholder:"NAME" help:"This host's site. A piece enters each site once."`
+	Rack      string      `help:"This host's rack. A piece enters each rack once (default: its subnet)."`
+	CacheSize config.Size `help:"The most that the cache keeps on disk (default: half of the room on its disk, from 20GiB to 128GiB; on tmpfs, 20GiB)."`
+	Memory    config.Size `help:"The most memory that the node uses, apart from the kernel's buffers and guests' own. It needs 64MiB, and 8MiB for each disk (default: an eighth of the machine's, from 256MiB to 4GiB, or to 8GiB on the largest, and at most half of its cgroup's)."`
+	// BackgroundRate leaves the link to other traffic. It is off because placement already yields to guests, and a cap leaves more
+	// of a release to be fetched during its boots. Set it on a metered or shared link. See journal/filling-hosts.md.
 	BackgroundRate config.Rate   `placeholder:"RATE" help:"The most that placing and warming on publish fetch, such as 10MB/s (default: no cap)."`
 	ReadPatience   time.Duration `default:"10m" help:"How long a read waits, while no origin that has its piece can be reached, before it fails."`
-	TTL            time.Duration `name:"ttl" placeholder:"DURATION" help:"The --ttl of a new disk whose job gives none (default: it never expires)."`
-	KeepAwake      bool          `default:"true" negatable:"" help:"Keep idle processors out of deep sleep while guests make many requests (default: on)."`
-	ControlGroup   string        `placeholder:"GROUP" help:"Let this group's members have disks of their own, without root."`
-	Monitor        string        `placeholder:"IP:PORT" help:"Where to serve metrics and health checks, or off (default: 127.0.0.1:7481, if it is free)."`
+	// TTL frees the space of disks that jobs have left behind. It is off because it deletes guests' writes. Set it where jobs keep
+	// their disks on failure, and nobody clears those out. See journal/disks-that-end.md.
+	TTL       time.Duration `name:"ttl" placeholder:"DURATION" help:"The --ttl of a new disk whose job gives none (default: it never expires)."`
+	KeepAwake bool          `default:"true" negatable:"" help:"Keep idle processors out of deep sleep while guests make many requests (default: on)."`
+	// ControlGroup lets jobs run without root. It is off because every member can read every image, and use up the host's space.
+	// Set it to a group that holds only the users who run jobs. See journal/disk-life.md.
+	ControlGroup string `placeholder:"GROUP" help:"Let this group's members have disks of their own, without root."`
+	Monitor      string `placeholder:"IP:PORT" help:"Where to serve metrics and health checks, or off (default: 127.0.0.1:7481, if it is free)."`
 
+	// Ephemeral keeps a host that has gone from holding back gc. It is off because a host that is only cut off for EphemeralSilence
+	// can lose a removed image under its guests. Turn it on for autoscaled hosts. See journal/departing-hosts.md.
 	Ephemeral        bool          `help:"Declare that this host's disks die with it, so that the farm forgets it by itself."`
 	EphemeralSilence time.Duration `default:"15m" placeholder:"DURATION" help:"How long the origins wait for an ephemeral host. Then gc may free its disks' images, even if it is only cut off (default: ${default})."`
 
@@ -111,7 +121,7 @@ func (c *nodeCommand) Run(e *env) (err error) {
 		Data: c.Data, Listen: c.Listen, Advertise: c.Advertise, Origins: c.Origins, Site: c.Site, Rack: c.Rack, Keys: ring, Ephemeral: silence,
 		CacheLimit: int64(c.CacheSize), Memory: budget, BackgroundRate: int64(c.BackgroundRate), Timeout: c.ReadPatience, TTL: c.TTL,
 		KeepAwake: c.KeepAwake, Controllers: controllers, SharedMemory: records.SharedMemory, LastWord: 500 * time.Millisecond,
-		OnVMs: processors.SetDisks, Sockets: systemd.Inherit(e.log), Version: version(), Log: e.log,
+		OnVMs: processors.SetDisks, Sockets: systemd.Inherit(e.log), Version: version, Log: e.log,
 	})
 	if err != nil {
 		return cannotStart(err)

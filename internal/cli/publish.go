@@ -21,17 +21,31 @@ type publishCommand struct {
 	Image string `arg:"" help:"A disk image, perhaps packed or in a tar or zip archive: a file, a URL (https, or http with --sha256), oci://REGISTRY/REPOSITORY:TAG, a block device, or - for standard input."`
 	releaseFlags
 
-	Format         publish.Format  `env:"SWARMBOOT_IMAGE_FORMAT" config:"table" placeholder:"FORMAT" help:"How the file holds its disk: raw, qcow2, vmdk, vhd, vhdx or vdi. A file of another format is refused, and so is one that is in doubt without this."`
-	ForceRaw       bool            `help:"Publish a raw disk as it is, although its guest wrote the header of an image, an archive or a packed file on it."`
-	Parent         string          `placeholder:"NAME" help:"The image whose boots predict this one's (default: the one that it shares most with)."`
-	SHA256         *piece.Name     `name:"sha256" env:"SWARMBOOT_SHA256" placeholder:"HEX" help:"Refuse the input file unless it has this checksum."`
-	SHA512         *publish.SHA512 `name:"sha512" env:"SWARMBOOT_SHA512" placeholder:"HEX" help:"Like --sha256, for a SHA-512."`
-	Size           *config.Size    `placeholder:"SIZE" help:"Refuse a disk of any other size. A pipe needs this or --sha256, unless its content states its length."`
-	FollowBacking  bool            `xor:"backing" help:"Read the backing files and extents that an image names."`
-	Base           string          `env:"-" config:"table" xor:"backing" placeholder:"NAME" help:"The published image that a qcow2 overlay was made on. It takes the place of the backing file."`
-	AllowTruncated bool            `help:"Accept a disk that is shorter than its partition table or file system says."`
-	Early          bool            `help:"With --to: let guests boot as soon as the digest is known. Until the upload ends, their reads depend on this command. TMPDIR needs room for the new pieces."`
-	Warm           bool            `help:"With --to: have every host fetch its share meanwhile, and return when every rack holds the image."`
+	Format publish.Format `env:"SWARMBOOT_IMAGE_FORMAT" config:"table" placeholder:"FORMAT" help:"How the file holds its disk: raw, qcow2, vmdk, vhd, vhdx or vdi. A file of another format is refused, and so is one that is in doubt without this."`
+	// ForceRaw accepts a disk whose first bytes look like a container's. It is off because such a file is nearly always a
+	// container, and its name would stand for the wrong bytes for good. Give it only for a disk known to be raw. See
+	// journal/judging-sources.md.
+	ForceRaw bool            `help:"Publish a raw disk as it is, although its guest wrote the header of an image, an archive or a packed file on it."`
+	Parent   string          `placeholder:"NAME" help:"The image whose boots predict this one's (default: the one that it shares most with)."`
+	SHA256   *piece.Name     `name:"sha256" env:"SWARMBOOT_SHA256" placeholder:"HEX" help:"Refuse the input file unless it has this checksum."`
+	SHA512   *publish.SHA512 `name:"sha512" env:"SWARMBOOT_SHA512" placeholder:"HEX" help:"Like --sha256, for a SHA-512."`
+	Size     *config.Size    `placeholder:"SIZE" help:"Refuse a disk of any other size. A pipe needs this or --sha256, unless its content states its length."`
+	// FollowBacking publishes an overlay without flattening it first. It is off because an image can name any local file as its
+	// backing file, and so have that published. Turn it on for images of your own build. See journal/reading-images.md.
+	FollowBacking bool `xor:"backing" help:"Read the backing files and extents that an image names."`
+	// Base publishes an overlay on a machine that lacks its backing file. It is off because nothing proves that the overlay was
+	// made on that image. Set it where the pipeline knows so. See journal/reading-the-change.md.
+	Base string `env:"-" config:"table" xor:"backing" placeholder:"NAME" help:"The published image that a qcow2 overlay was made on. It takes the place of the backing file."`
+	// AllowTruncated accepts a disk that was cut short on purpose. It is off because a short disk is usually a copy that broke off.
+	// Give it only for an image whose missing end is known to be unused. See journal/reading-images.md.
+	AllowTruncated bool `help:"Accept a disk that is shorter than its partition table or file system says."`
+	// Early takes the upload out of the wait, which halved a first image's whole wait on slow links. It is off because guests then
+	// depend on this command, and the image becomes safe later. Turn it on where the upload takes longer than the compressing, and
+	// jobs can be retried. See journal/early-publish.md.
+	Early bool `help:"With --to: let guests boot as soon as the digest is known. Until the upload ends, their reads depend on this command. TMPDIR needs room for the new pieces."`
+	// Warm spares the first guests all fetching from the origins. It is off because it takes cache on every host, and the command
+	// waits for the slowest rack. Turn it on for a new line of images that the whole farm will boot. See journal/filling-hosts.md.
+	Warm bool `help:"With --to: have every host fetch its share meanwhile, and return when every rack holds the image."`
 }
 
 func (c *publishCommand) Run(e *env) error {

@@ -37,6 +37,9 @@ type releaseFlags struct {
 	Tag []string `help:"With --to: point this tag at the image once it is safe, unless you or a newer image have moved the tag since it was bootable. It can be given several times."`
 	quorumFlag
 
+	// The codec lz4 saves hosts most of the decoding, for 22 to 32% more bytes, and zstd-small saves a few bytes for a slower
+	// publish. Neither is the default, because a large farm waits both for the origins' links and for the publish. Choose lz4 for a
+	// small farm on fast links, and zstd-small where nobody waits for the publish. See journal/cpu.md and journal/publish-cost.md.
 	Codec string `enum:"zstd,zstd-small,lz4" default:"zstd" help:"How new pieces are compressed: ${enum}. zstd-small sends the fewest bytes, and lz4 costs hosts the least CPU."`
 }
 

@@ -22,6 +22,9 @@ import (
 const standaloneMemory memory.Budget = 1 << 30
 
 type standaloneFlags struct {
+	// Standalone boots an image with no node, no root and only a reader's key. It is off because every piece then comes from the
+	// origins, behind all hosts' requests and with no bound on a read's time. Turn it on for a developer's machine. See
+	// journal/standalone.md.
 	Standalone bool        `help:"Do without a node: read the image straight from the origins, with the origins and the key that export would use. A reader's key will do."`
 	CacheDir   string      `placeholder:"DIR" help:"With --standalone: where pieces stay between runs, and the guest's writes during one (default: ~/.cache/swarmboot)."`
 	CacheSize  config.Size `env:"SWARMBOOT_RUN_CACHE_SIZE" config:"table" default:"10GiB" help:"With --standalone: the most that those pieces take (default: ${default})."`
@@ -71,7 +74,7 @@ func (c *runCommand) startNode(e *env, line *kong.Context) (stop func(), _ error
 	runtime.GOMAXPROCS(min(usualProcessors, budget.Processors()))
 	goruntime.Collector(budget.Heap())
 	n, err := node.StartStandalone(c.CacheDir, role, node.Config{
-		Origins: farm.Origins, Keys: ring, CacheLimit: int64(c.CacheSize), Memory: budget, Version: version(), Log: e.stderr.logFrom(slog.LevelWarn),
+		Origins: farm.Origins, Keys: ring, CacheLimit: int64(c.CacheSize), Memory: budget, Version: version, Log: e.stderr.logFrom(slog.LevelWarn),
 	})
 	if errors.Is(err, syscall.ENAMETOOLONG) || errors.As(err, new(*os.PathError)) {
 		return nil, fmt.Errorf("%s cannot hold the job's disk, so give another --cache-dir: %w", c.CacheDir, err)
