@@ -16,7 +16,7 @@ import (
 	"swarmboot/internal/swarm/grid"
 )
 
-// firstRemembered is how many images the first release reported that it would attach from memory.
+// firstRemembered is how many images 0.1.0 reported that it would attach from memory.
 const firstRemembered = 16
 
 // openLedger opens the host's own record of its identity and its images: see package catalog. The disks must have been opened.

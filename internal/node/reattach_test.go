@@ -110,7 +110,7 @@ func TestTheLastSectorOfAnOddImageIsWhole(t *testing.T) {
 	h := f.newHost()
 	made, stored := h.attach("made", "odd"), h.attach("stored", "odd")
 	record := must.Get(h.folders().Load(stored.VM))
-	record.Size = size // as the first release stored it
+	record.Size = size // as 0.1.0 stored it
 	must.Do(h.folders().Update(record))
 	want := append(bytes.Clone(f.image[:size]), make([]byte, whole-size)...)
 	f.expect(made, want)

@@ -75,7 +75,7 @@ func TestCopiesOfAWholeDiskBecomeTwoHosts(t *testing.T) {
 	first := r.hostOn(disk, 0)
 	first.await(t, 1, 0)
 	copied, page := disk.Crash(), first.ledger.Page()
-	page.Addr = "" // as the second release left it, so that only the origins can tell
+	page.Addr = "" // as 0.2.0 left it, so that only the origins can tell
 	must.Pass(t, statefile.Write(copied, "/host.json", 1, page))
 	shared, second := page.ID, r.hostOn(copied, 1)
 	eventually(t, "each has an ID of its own at both origins", func() bool {

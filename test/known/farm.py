@@ -16,7 +16,7 @@ sys.excepthook = broken; threading.excepthook = lambda a: broken(*a[:3])
 for s in signal.SIGTERM, signal.SIGINT: signal.signal(s, lambda *_: finish(2, "interrupted"))
 os.environ.update(SWARMBOOT_KEY=W + "/k", SWARMBOOT_MONITOR="off")
 def sh(line): sp.run(line, shell=True, check=True)
-def third_release():  # returns its program
+def release_0_3_0():  # returns its program
     if "SWARMBOOT_OLD" not in os.environ: sh(f"mkdir src; git -C '{SRC}' archive 352526e | tar x -C src && cd src && go build -trimpath -o ../old ./cmd/swarmboot")
     return os.environ.get("SWARMBOOT_OLD", W + "/old")
 def sb(*a, check=True):

@@ -1,6 +1,6 @@
 #!/bin/bash
 # P5 as released ("An acknowledged write survives the node's death"; a disk is refused if it "has lost flushed data"), and L7: the node is killed, its
-# file system is unmounted cleanly and mounted again, and the node starts. The guest had flushed every write, and nothing is lost. 352526e serves the disk
+# file system is unmounted cleanly and mounted again, and the node starts. The guest had flushed every write, and nothing is lost. 0.3.0 serves the disk
 # again. Now the guest has lost it for as long as it lives, which the new wording of P5 allows. No data is lost: the disk is served once the guest has ended.
 # Cause: N290's fix refuses on any receipt of another mounting, even if all writes were flushed.
 # CONTROL=1 leaves out the new mounting. Needs root and qemu-io. Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.

@@ -31,7 +31,7 @@ func TestOtherUsersAreShutOut(t *testing.T) {
 		}{
 			{what: "a new store", top: 0o700},
 			{what: "an empty disk", mode: 0o755, holds: []string{"lost+found"}, top: 0o700},
-			{what: "the first release's store", mode: 0o755, holds: []string{"packs", "profiles", "peers.json"}, top: 0o700},
+			{what: "0.1.0's store", mode: 0o755, holds: []string{"packs", "profiles", "peers.json"}, top: 0o700},
 			{what: "a group's store", mode: 0o775, holds: []string{"packs"}, top: 0o770},
 			{what: "a folder with other uses", mode: 0o755, holds: []string{"packs", "www"}, top: 0o755, pack: 0o700},
 		} {

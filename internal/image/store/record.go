@@ -19,7 +19,7 @@ type Record struct {
 	Size      int64      `json:"size"`
 	Parent    piece.Name `json:"parent,omitzero"` // an earlier image's digest, or zero
 	Published time.Time  `json:"published"`
-	// Seq is higher than that of every image known when this one was bound. The first release left it 0.
+	// Seq is higher than that of every image known when this one was bound. 0.1.0 left it 0.
 	Seq uint64 `json:"seq,omitempty"`
 	// Unranked means that Seq is only one store's, as after `publish --store`. The log numbers such an image again.
 	Unranked bool `json:"unranked,omitempty"`

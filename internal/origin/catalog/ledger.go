@@ -40,7 +40,7 @@ type LedgerConfig struct {
 	// Drained, if set, reports whether the host is out of service.
 	Drained   func() bool
 	Ephemeral time.Duration // as in Statement
-	// First is what the first release left in the folder. It counts if there is no ledger yet.
+	// First is what 0.1.0 left in the folder. It counts if there is no ledger yet.
 	First Page
 	Log   *slog.Logger
 }
@@ -58,7 +58,7 @@ type Page struct {
 	Left    Absence `json:"left,omitempty"`
 	// Start is where this run's versions begin, above all those of earlier runs.
 	Start    uint64         `json:"start"`
-	Formerly string         `json:"formerly,omitempty"` // the address by which the first release knew the host
+	Formerly string         `json:"formerly,omitempty"` // the address by which 0.1.0 knew the host
 	Known    []store.Record `json:"known,omitempty"`    // what origins have let this ID attach, the latest first
 	Heard    []store.Record `json:"heard,omitempty"`    // what they have announced to this ID, the newest first
 	Tags     []Pointer      `json:"tags,omitempty"`     // as last known, the latest move first

@@ -190,7 +190,7 @@ func (c *olderCatalog) merge(other olderCatalog) {
 			a, b = b, a
 		}
 		a.Forked = a.Forked || b.Forked || !a.continues(b.Statement)
-		if a.Forked || a.Version == 0 { // origins kept the first release's holds apart
+		if a.Forked || a.Version == 0 { // origins kept 0.1.0's holds apart
 			a.Uses = sortedDigests(a.Uses, b.Uses)
 		}
 		return a

@@ -47,7 +47,7 @@ func TestADetachEndsABootUnlessItCutsItShort(t *testing.T) {
 		last originapi.VM
 		want string
 	}{
-		{originapi.VM{}, "[ended 1.0 s 1 0 0]"}, // also all that the first release says
+		{originapi.VM{}, "[ended 1.0 s 1 0 0]"}, // also all that 0.1.0 says
 		{originapi.VM{Outcome: originapi.JobPassed}, "[ended 1.0 s 1 0 0]"},
 		{originapi.VM{Outcome: originapi.JobFailed}, "[cut short ≥ 1.0 s 0 1 0]"},
 		{originapi.VM{Outcome: originapi.Forced}, "[cut short ≥ 1.0 s 0 1 0]"},

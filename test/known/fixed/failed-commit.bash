@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# For the scripts about commits that failed beside the third release, which this builds.
+# For the scripts about commits that failed beside 0.3.0, which this builds.
 release 352526e
 # cut_off kills commits as soon as A's catalogue has their name, until one is left that nobody can attach. It sets name.
 cut_off() {

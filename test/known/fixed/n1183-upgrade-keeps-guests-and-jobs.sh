@@ -1,5 +1,5 @@
 #!/bin/bash
-# Guests and jobs keep running through an upgrade from bd3661c, whose node is stopped once and killed once. Its idle guest keeps its disk and its role,
+# Guests and jobs keep running through an upgrade from 0.4.0, whose node is stopped once and killed once. Its idle guest keeps its disk and its role,
 # and its `run` ends its job properly. This release's commands change nothing on the old node.
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. SWARMBOOT_OLD may name that release's program.
 exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../farm.py" <<'PY'

@@ -1,6 +1,6 @@
 #!/bin/bash
 # W7, a regression from N2's fix: a full host can still keep a disk. On XFS, `cp -a` of the data folder shares blocks with the copy.
-# After such a backup, `detach --keep` of a job's disk fails on a full host, although all its data is on the device. 352526e keeps it.
+# After such a backup, `detach --keep` of a job's disk fails on a full host, although all its data is on the device. 0.3.0 keeps it.
 # The cause was that keeping wrote the whole log again, which needs as much new room as the log has shared.
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right. CONTROL=1 makes a copy that shares nothing. Needs qemu-io and XFS.
 PORT=28320

@@ -1,6 +1,6 @@
 #!/bin/bash
-# N440, promise 3: a commit is killed under the third release, between its name and its record, and nobody can attach it. After the upgrade,
-# `verify` must not "repair" it. It needs the repository, or SWARMBOOT_OLD set to a 352526e binary.
+# N440, promise 3: a commit is killed under 0.3.0, between its name and its record, and nobody can attach it. After the upgrade,
+# `verify` must not "repair" it. It needs the repository, or SWARMBOOT_OLD set to a binary of 0.3.0.
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
 PORT=27710
 HERE=$(realpath "$(dirname "$0")")

@@ -1,11 +1,11 @@
 #!/bin/bash
-# Guests keep running through an upgrade. A host of the third release has 12 kept disks and 8 guests, and no inodes left. Its upgraded node must
+# Guests keep running through an upgrade. A host of 0.3.0 has 12 kept disks and 8 guests, and no inodes left. Its upgraded node must
 # serve every disk and take commands, so it may spend no inode on a disk before all the sockets are up.
-# It needs SWARMBOOT_OLD, a 352526e binary, or the repository.
+# It needs SWARMBOOT_OLD, a binary of 0.3.0, or the repository.
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the inodes free.
 exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../farm.py" <<'PY'
 import sys; exec(open(sys.argv[2]).read())
-O = os.environ["SWARMBOOT_ORIGINS"] = "127.0.0.1:23190"; NEW, SB = SB, third_release()
+O = os.environ["SWARMBOOT_ORIGINS"] = "127.0.0.1:23190"; NEW, SB = SB, release_0_3_0()
 origin(); until(lambda: sb("images", check=False).returncode == 0); image("a", 8)
 sh("truncate -s 1G dev; mkfs.ext4 -q -N 2048 dev; mkdir fs; mount -o loop dev fs; mkdir fs/other"); mounts.append(W + "/fs")
 def start(): return daemon("n", "node", "--listen", "127.0.0.1:23200", "--data", "fs/n", "--memory", "128MiB", "--no-keep-awake")

@@ -1,6 +1,6 @@
 #!/bin/bash
 # publishing.md (it refuses "a mounted device", and "All of this also holds for the file behind a loop device"): a device is published while a file system on it
-# is mounted through a loop device. That exits 0, and the name stands for good for a file system that lacks its newest file. 352526e has it too.
+# is mounted through a loop device. That exits 0, and the name stands for good for a file system that lacks its newest file. 0.3.0 has it too.
 # HOW=offset (default): `mount -o loop,offset=` of the whole disk, and its partition is published. HOW=part: `mount -o loop` of the partition, and the disk is published.
 # HOW=link: what is left of N702: a read-only loop device is published, whose file is mounted, and has been linked to another name and deleted.
 # Cause: refuseLoopWriters compares a loop device's file only with the one node that is published, and guardLoopBacking passes over a deleted path.
