@@ -134,3 +134,59 @@ finishing, and every host had a new identity at an old address. Its other 23 rec
 7. Does the simulator predict those two runs' slowest boots within 15%? Its costs are [the ones that were fitted earlier](simulator.md), and are not fitted again.
 8. What is the next release's whole wait on 400 hosts, with every host on time? This time a run starts only after the last has ended on every machine. A few more machines than needed boot
    from a local disk first, and the slowest are left out before either build runs.
+
+## A fifth of the large farm
+
+Each host had a VM of its own, with 4 cores for up to 11 guests and 8 cores for up to 64. Every second host was held to 1 Gb/s. Six tenths were beside the origins, three tenths 10 ms away behind 10 Gb/s,
+and a tenth 30 ms away behind 2 Gb/s. In each run a twentieth of the hosts began with an empty cache, and another twentieth, which had no guests, was killed after 12 s. A third as many guests again were
+running slow boots of the last release when the publish began. The image had 24 GB, of which each release rewrote 12%: about the bytes of 4% of 80 GB. There was one line of images, not eight.
+Both builds' daemons ran all the time, each with two origins of its own, and each release was new to both.
+
+### A fiftieth first
+
+On 20 hosts with 315 guests, one run each: 34.0 s (attach after 9.2, median guest 21.7), against bd3661c's 35.5 (10.9 and 27.9). A local disk took 16.5, with no other guests running.
+
+- **The densest host decides.** It ran 53 guests and 17 older ones, and its node spent 1.2 CPU-s on each. The local disk's server spent 1.16. A profile of the node had no large part: 12% flushes, 12% writes, 11% touching new memory,
+  10% decoding and 10% sending. So those boots need more cores, and no better swarm.
+- **Placement crawled at the far site.** Its window was 256 KiB whatever the distance, which is 8.7 MB/s at 30 ms. Now the window grows with the route's round trip, as the guests' does (b10597a5).
+  By itself, in turns on one emptied host: 25, 25 and 24 MiB/s, against 8, 9 and 8.
+
+### 200 hosts and 3,346 guests
+
+The build was b10597a5. The runs took turns, this build first.
+
+| | Now | bd3661c |
+|---|---|---|
+| Median attach | 15.8, 26.3, 19.8 | 97.5, 44.7, 17.5 |
+| Median boot after that | 14.6, 13.1, 12.8 | 21.1, 20.7, 20.7 |
+| Nine in ten boots | 24.3, 19.8, 20.3 | 34.3, 34.7, 35.9 |
+| Slowest boot | 31.7, 38.1, 36.6 | Over 55.9, 73.0, 71.2 |
+| **Whole wait** | **47.5, 64.4, 67.4** | Over 153, 118.2, 88.9 |
+| Worst read | 0.47, 0.52, 0.40 | 0.77, 0.86, 1.03 |
+| Median host's MB from peers | 466, 396, 401 | 1,022, 1,294, 1,267 |
+| Hosts' records | 190, 177, 177 of 190 | The same |
+
+**The target of 30 s is missed.** No byte was wrong. A local disk, with no older guests running, had a median of 10.0 and nine in ten under 18.0, and its slowest boot took 37.4 on a slow machine.
+Plain streams to all hosts drew at most 513 and 716 MB/s from the two origins, which sent 3 GB in a run. So the network's floor is under 3 s, or 6 for the far site's link.
+Processors are the limit, on the publisher and on the dense hosts.
+
+Four mistakes of method weaken these figures.
+
+- **Only the first pair has every record.** The others lack 13 of the densest hosts, whose folders had outgrown what could be copied back. The farm was dissolved before that was noticed. Those hosts were the slowest of the first run.
+- **bd3661c's first run is unfair to it.** It has no `--wait`, so 3,346 guests asked for the image three times a second, and that filled the origins' processors. 52 guests ran out of time. After that one process on each host asked.
+- **The publisher's file had most likely left the page cache,** since these VMs hand idle memory back. This build always read it first, with 36 to 65 s of system time, where bd3661c, which followed, had 9 to 13. On the small farm the same publish was bootable after 8.9.
+- The third pair began before a few slow machines had finished the run before. One began 30 s late, and is the 67.4. The next host took 46.2.
+
+The first filling also took longer than bd3661c's: about 170 s against 69, all of it at the far site, whose hosts got 2 to 6 MB/s each. The cause was not found. The link between sites gives each sending machine an equal part, which
+favours bd3661c's many senders over two origins.
+
+### The simulator
+
+It leaves out the publish and the older guests, so it is compared with the slowest boot after the attach.
+
+| Costs | 20 hosts: measured 24.7 | 200 hosts: measured 31.7, 38.1, 36.6 |
+|---|---|---|
+| As fitted earlier, to 4-core hosts of two guests | 45.4 | 54.7 |
+| Those times 0.53, fitted to the 20 hosts before the 200 ran | 24.2 | 29.1, with a median of 15.0 |
+
+The first row answers question 7 with no. The second is 8% under the one whole run, but 24% and 20% under the others, whose slowest boots were on slow machines. So the manual gives no prediction for the whole farm.
