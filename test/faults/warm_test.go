@@ -13,7 +13,8 @@ import (
 // Hosts run one at a time here, so that none counts what it relays.
 func TestWarming(t *testing.T) {
 	t.Parallel()
-	const image, scale = "gen:512MiB", 0.15
+	// Placement brings the warm host all 12.6 MB that the release adds. So a boot must need well over four times that: it needs 61.6 MB.
+	const image, scale = "gen:512MiB", 0.2
 	f := newFarm(t, image, rig.Config{Hosts: 3})
 	veteran, cold, told := f.Hosts[0], f.Hosts[1], f.Hosts[2]
 	// The cap would stop warming on publish too. The veteran is alone, so its share is the whole image.
@@ -25,10 +26,18 @@ func TestWarming(t *testing.T) {
 	}
 	f.until("the first release is placed", func() bool { return len(f.status(veteran).Placing) == 0 })
 	before := f.fetched(veteran)
+	old, _ := f.pieces()
 
 	f.release("rc2", image+",release=2")
 	f.until("the host warms the new release unasked", func() bool { return strings.Contains(veteran.Log(), "msg=warmed image=rc2") })
 	ahead, next := f.fetched(veteran)-before, f.boots(scale, 0)(100)
+	pieces, added := f.pieces()
+	for key := range old {
+		added -= int64(pieces[key].Size)
+	}
+	if ahead > added+added/25 { // the plan comes on top
+		t.Errorf("the host fetched %d bytes ahead of a release that adds %d", ahead, added)
+	}
 	boot := func(m *rig.Machine) (fetched int64) {
 		f.boot(m.Only(), func(int) trace.Trace { return next })
 		defer func() { f.must(m.Only().Stop()) }()
