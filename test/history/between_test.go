@@ -39,6 +39,7 @@ func TestFaultsBetweenBootableAndSafe(t *testing.T) {
 		{name: "killed publisher", strike: func(i *interval) { i.kill(); i.awaitTag() }},
 		{name: "origin loses power", strike: func(i *interval) { i.origins[1].inflict(powerLoss); i.resume(exitRetry); i.awaitTag() }},
 		{name: "gc", strike: func(i *interval) { i.mustCollect(); i.resume(0); i.awaitTag() }},
+		{name: "second publisher and a rollback", strike: overtakeAndRollBack},
 		{name: "rm and gc", strike: removeBetween},
 		{name: "rot", strike: func(i *interval) { i.resume(0); i.awaitTag() }, rot: true},
 		{name: "rot and a killed publisher", strike: killAndRepeat, rot: true},
@@ -236,6 +237,15 @@ func removeBetween(i *interval) {
 	i.mustCollect()
 	i.resume(exitRetry)
 	i.mustCollect()
+}
+
+// overtakeAndRollBack has another publish make the image safe, which moves the tag. The first must then leave a rollback alone.
+func overtakeAndRollBack(i *interval) {
+	_, err := i.publishUntilConfirmed(i.t.Context(), i.next)
+	must.Pass(i.t, err)
+	i.awaitTag()
+	i.mustChange(check.Command{Verb: "tag", Name: "rc0", Tag: tag})
+	i.resume(0)
 }
 
 // killAndRepeat leaves the origins an image that they cannot finish, and the time to claim that they have.

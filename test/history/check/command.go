@@ -28,7 +28,7 @@ type Command struct {
 	Error   string
 	Digest  string   // printed by publish, commit or attach
 	Copies  int      // publish: the origins that took it
-	Stayed  bool     // publish: it left Tag where it was
+	Stayed  bool     // publish: it said that Tag points elsewhere
 	Was     string   // tag and untag: the image that Tag had
 	Got     string   // attach: the image's name
 	Unsure  bool     // attach: it marked the name as unconfirmed

@@ -48,6 +48,9 @@ func (c Command) with(change func(*Command)) Command {
 
 func TestNamesAndTagsAreLinearizable(t *testing.T) {
 	slowly := func(c *Command) { c.Span = at(9, 30) }
+	stayed := func(name, content string) Command {
+		return publish(name, content).with(func(c *Command) { c.Tag, c.Stayed, c.Span = "t", true, at(10, 15) })
+	}
 	unsure := func(c *Command) { c.Unsure = true }
 	for _, c := range []struct {
 		name   string
@@ -66,6 +69,11 @@ func TestNamesAndTagsAreLinearizable(t *testing.T) {
 		{"a killed move that is made late", "", inTurn(move("b", "").killed(), tagIs("a"), tagIs("b"))},
 		{"a killed move that is undone", FixedNames, inTurn(move("b", "").killed(), tagIs("b"), tagIs("a"))},
 		{"a killed move that overtakes a later one", FixedNames, inTurn(move("b", "").killed(), move("c", "a"), tagIs("b"))},
+		{"a publish whose tag has moved on", "", inTurn(stayed("d", "D"), tagIs("d"), move("b", "d"), tagIs("b"))},
+		{"a publish whose tag has stayed", "", inTurn(stayed("d", "D"), tagIs("a"), move("b", "a"), tagIs("b"))},
+		{"a publish that denies its move", FixedNames, inTurn(stayed("d", "D"), tagIs("d"))},
+		{"the same, with a move after it has ended", FixedNames, inTurn(stayed("d", "D"), tagIs("d"), tagIs("d"), move("b", "d"))},
+		{"a repeat that moves its tag for a while", FixedNames, inTurn(stayed("c", "C"), tagIs("c"), move("b", "c"))},
 		{"a refused move that is made", FixedNames, inTurn(move("b", "").failing(1, tagged), tagIs("b"))},
 		{"an interrupted move that is made, and did not say that it might be", FixedNames, inTurn(move("b", "").interrupted(), tagIs("b"))},
 		{"a tag whose image is said to be removed", FixedNames, inTurn(tagIs("").failing(1, wasRemoved))},

@@ -14,6 +14,8 @@ type pointer struct {
 	image string // "" if it has none
 	// since is the latest start of any move that has succeeded. A command that had ended by then can no longer take effect.
 	since time.Duration
+	// goneBy, unless it is zero, is when another move must have replaced this one.
+	goneBy time.Duration
 }
 
 // tags checks that each tag is a linearizable register.
@@ -32,7 +34,9 @@ func (c *checker) tags() {
 				c.violate(FixedNames, "%v gave a tag unconfirmed", cmd)
 			}
 			steps[cmd.Tag] = append(steps[cmd.Tag], sees(cmd, func(p pointer) bool { return p.image == cmd.Got }))
-		case cmd.Verb != "attach" && cmd.mayBeMade() && !cmd.Stayed:
+		case cmd.Stayed:
+			steps[cmd.Tag] = append(steps[cmd.Tag], c.passingMove(cmd)...)
+		case cmd.Verb != "attach" && cmd.mayBeMade():
 			steps[cmd.Tag] = append(steps[cmd.Tag], c.move(cmd))
 		}
 	}
@@ -47,7 +51,7 @@ func (c *checker) move(cmd Command) step[pointer] {
 	if cmd.Unknown {
 		c.Judged["moves of tags with an unknown outcome"]++
 		return step[pointer]{Command: cmd, until: c.voidFrom(cmd), optional: true, apply: func(p pointer) (pointer, bool) {
-			return pointer{cmd.Name, p.since}, p.since <= cmd.End
+			return pointer{image: cmd.Name, since: p.since}, p.since <= cmd.End
 		}}
 	}
 	c.Judged["moves of tags"]++
@@ -56,8 +60,24 @@ func (c *checker) move(cmd Command) step[pointer] {
 		since = cmd.Start
 	}
 	return step[pointer]{Command: cmd, until: cmd.End, apply: func(p pointer) (pointer, bool) {
-		return pointer{cmd.Name, max(p.since, since)}, cmd.Verb == "publish" || p.image == cmd.Was
+		return pointer{image: cmd.Name, since: max(p.since, since)}, cmd.Verb == "publish" || p.image == cmd.Was
 	}}
+}
+
+// passingMove gives the steps of a publish that ended with its tag elsewhere. The tag moves when the image becomes safe, which another
+// publish or the origins may bring about first. So it may have pointed at the image during the publish, but only until a further move.
+func (c *checker) passingMove(publish Command) []step[pointer] {
+	if n := c.byName[publish.Name]; min(n.confirmed, n.tagged) < publish.Start {
+		return nil
+	}
+	end := publish
+	end.Start = publish.End
+	return []step[pointer]{
+		{Command: publish, until: publish.End - 1, optional: true, apply: func(p pointer) (pointer, bool) {
+			return pointer{image: publish.Name, since: p.since, goneBy: publish.End}, true
+		}},
+		sees(end, func(p pointer) bool { return p.goneBy != publish.End }),
+	}
 }
 
 // voidFrom is when the first move after an unknown one had succeeded. It only shortens the search.
