@@ -25,4 +25,7 @@ The script `n1105-*.sh` in `test/known` shows it.
 ## The last fix
 
 The VLANs of one card share an uplink. That is safe now that [a slow queue holds nobody for long](N1100-slow-queue-holds-origin-back.md).
-The worst read of the script, now in `test/known/fixed`, took 1.45 to 1.60 s in seven runs.
+The worst read of the script, now in `test/known/timed`, took 1.45 to 1.60 s in seven runs.
+
+The script [no longer tells the fix from the bug](../unsteady-tests.md#thin-margins), and fails on crowded cores, so it runs only before a release.
+In CI, `TestTheVLANsOfOneCardAreServedInTurn` fails without the fix.

@@ -139,3 +139,22 @@ func TestAVirtualInterfaceIsCountedAtItsCard(t *testing.T) {
 		}
 	}
 }
+
+func TestTheVLANsOfOneCardAreServedInTurn(t *testing.T) {
+	twoCards(t)
+	s := NewServer(true, coldStore{}, nil, nil)
+	var links []*Client
+	for vlan, host := range map[string]string{"red": "10.77.1.2", "blue": "10.77.1.3"} {
+		if out, err := exec.Command("ip", "link", "add", "link", "fast", "name", vlan, "up", "type", "macvlan").CombinedOutput(); err != nil {
+			t.Skipf("cannot make the interface: %v: %s", err, out)
+		}
+		must.Pass(t, exec.Command("ip", "route", "add", host, "dev", vlan).Run())
+		links = append(links, stuckLink(s, "10.77.1.1", host))
+	}
+	if links[0].route.index == links[1].route.index {
+		t.Fatal("both links leave by one interface")
+	}
+	if first, second := links[0].sends(), links[1].sends(); !first || second {
+		t.Errorf("one link sent %v, and while its piece was at the card the other sent %v", first, second)
+	}
+}
