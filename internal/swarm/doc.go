@@ -36,10 +36,10 @@
 // An overloaded farm looks like a failing one, but going round its hosts would add to the load. So the times above stretch with the
 // node's wait for a processor, with the origins' queues and with distance, and pieces that arrive twice draw on a budget.
 //
-// A host's guests share one window of bytes in flight, and guesses get what they leave of it. The window grows with what the link has
-// carried, and shrinks while guests are behind and their pieces queue. Beyond the window, each guest has a reservation of 4 MB/s, so
-// that one slow or distant source cannot hold up its other pieces. The reservation is a fifth smaller while the host's link or the
-// origins' links have a queue, and lapses while that queue is over 200 ms.
+// A host's guests share one window of bytes in flight, and speculative prefetch gets what they leave of it. The window grows with what
+// the link has carried, and shrinks while guests are behind and their pieces queue. Beyond the window, each guest has a reservation of
+// 4 MB/s, so that one slow or distant source cannot hold up its other pieces. The reservation is a fifth smaller while the host's link
+// or the origins' links have a queue, and lapses while that queue is over 200 ms.
 //
 // While a host's link is full and its own or other hosts' guests are late, it begins no new relaying, unless it trusts no origin. The
 // hosts that it turns away go on along the route, so a piece may then enter a rack more than once.

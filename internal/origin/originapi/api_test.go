@@ -15,7 +15,7 @@ import (
 
 // A waking member is sent the whole catalogue in one message.
 func TestAFullCatalogueFitsAMessage(t *testing.T) {
-	const entries, forHosts = 260_000, 64 << 20 // see docs/origins.md
+	const entries, forHosts = 260_000, 64 << 20 // see docs/settings.md
 	name, now := strings.Repeat("n", 128), time.Date(2100, 1, 1, 1, 1, 1, 123456789, time.UTC)
 	record := store.Record{Name: name, Digest: piece.Name{1}, Parent: piece.Name{2}, Size: math.MaxInt64, Published: now, Seq: entries, Commit: true}
 	move := catalog.Move{Number: 1_000_000, Image: name, At: now, Newest: entries, Decision: 1_000_000}
