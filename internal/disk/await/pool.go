@@ -199,14 +199,9 @@ func (p *pool) take(event unix.EpollEvent) *Source {
 	defer p.mu.Unlock()
 	p.waiting--
 	s := p.sources[event.Fd]
-	if event.Events == 0 || s == nil {
+	if event.Events == 0 || s == nil || !s.armed.Swap(false) {
 		return nil
 	}
-	s.missed.Store(true)
-	if !s.armed.Swap(false) {
-		return nil
-	}
-	s.missed.Store(false)
 	p.moved = true
 	s.handling.Add(1)
 	if most := p.mostFree(); p.waiting == 0 && (p.workers < most || 2*p.free < most) {

@@ -16,7 +16,6 @@ type Source struct {
 	id       int32 // unlike fd, it is not soon reused, so a late event finds nobody
 	handle   func(w *Worker, events uint32)
 	armed    atomic.Bool // orders what precedes Arm before the handler, which Go's memory model would not infer from epoll
-	missed   atomic.Bool // an edge came while the source was not armed
 	handling sync.WaitGroup
 }
 
@@ -58,19 +57,8 @@ func (s *Source) Arm(events uint32) {
 	_ = s.control(unix.EPOLL_CTL_MOD, events) // cannot fail while both are open
 }
 
-// Resume repeats an Arm with EPOLLET, for a handler that has left the descriptor with nothing to report. As a rule it makes no system call.
-func (s *Source) Resume(events uint32) {
-	s.armed.Store(true)
-	if s.missed.Swap(false) {
-		_ = s.control(unix.EPOLL_CTL_MOD, events)
-	}
-}
-
 func (s *Source) control(op int, events uint32) error {
-	if events&unix.EPOLLET == 0 {
-		events |= unix.EPOLLONESHOT
-	}
-	return unix.EpollCtl(s.pool.epoll, op, s.fd, &unix.EpollEvent{Events: events, Fd: s.id})
+	return unix.EpollCtl(s.pool.epoll, op, s.fd, &unix.EpollEvent{Events: events | unix.EPOLLONESHOT, Fd: s.id})
 }
 
 // Close waits for the handlers that are running. No other starts.

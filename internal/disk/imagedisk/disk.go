@@ -13,8 +13,6 @@ import (
 	"swarmboot/internal/disk/resident"
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
-	"swarmboot/internal/platform/goruntime"
-	"swarmboot/internal/platform/pressure"
 )
 
 const (
@@ -189,21 +187,7 @@ type read struct {
 	off  int64
 }
 
-var inTurn = goruntime.Trial("IN_TURN", 0) == 1
-
 func (r read) fetchAll(ctx context.Context, missing []index.Entry) error {
-	for inTurn && len(missing) > 1 && pressure.Contended() {
-		var loan resident.Loan
-		var cached bool
-		r.decoded.InTurn(missing[0].Ref.Name, func() { loan, cached = r.tryDecode(missing[0]) })
-		if !cached {
-			break
-		}
-		if err := r.fill(missing[0], loan); err != nil {
-			return err
-		}
-		missing = missing[1:]
-	}
 	switch len(missing) {
 	case 0:
 		return nil

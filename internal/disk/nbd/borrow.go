@@ -6,7 +6,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"swarmboot/internal/disk/device"
-	"swarmboot/internal/platform/goruntime"
 )
 
 // borrower is the reader's state for a read that it answers with lent bytes.
@@ -62,10 +61,6 @@ func (c *connection) trySend(parts [][]byte, lasting bool) int {
 		c.vector = append(c.vector, vectorOf(part))
 	}
 	defer clear(c.vector)
-	if cap(sharedPipes) > 0 {
-		c.pipe.takeShared()
-		defer c.pipe.putShared()
-	}
 	if onlyHeader := len(c.output) <= device.Headroom; onlyHeader && lasting && c.current.length <= pipeSize && c.pipe.ready() {
 		if header := c.pipe.keep(c.output); header != nil {
 			c.vector[0] = vectorOf(header)
@@ -81,26 +76,4 @@ func vectorOf(bytes []byte) unix.Iovec {
 	vector := unix.Iovec{Base: unsafe.SliceData(bytes)}
 	vector.SetLen(len(bytes))
 	return vector
-}
-
-var sharedPipes = make(chan [2]int, goruntime.Trial("PIPES", 0))
-
-func (p *pipe) takeShared() {
-	select {
-	case p.ends = <-sharedPipes:
-		p.open = true
-	default:
-	}
-}
-
-func (p *pipe) putShared() {
-	if !p.open {
-		return
-	}
-	select {
-	case sharedPipes <- p.ends:
-		p.open = false
-	default:
-		p.close()
-	}
 }

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"swarmboot/internal/disk/await"
-	"swarmboot/internal/platform/goruntime"
 )
 
 // sendBuffer lets a whole reply leave in one write. The kernel caps it at net.core.wmem_max.
@@ -29,11 +28,10 @@ type socket struct {
 
 	read, hungUp func()
 
-	reader           *await.Worker // the reader's
-	hungry           bool          // the reader's: it waits for readable
-	drained, closing bool          // the reader's
-	readable         chan struct{}
-	maybeWritable    chan struct{}
+	reader        *await.Worker // the reader's
+	hungry        bool          // the reader's: it waits for readable
+	readable      chan struct{}
+	maybeWritable chan struct{}
 }
 
 // newSocket duplicates peer, which the caller must close and not use again.
@@ -83,25 +81,9 @@ func (s *socket) start(read, hungUp func()) {
 }
 
 // awaitInput ends the caller's time as the reader. It must not touch the reader's state afterwards.
-func (s *socket) awaitInput() {
-	if edges && s.drained && !s.closing {
-		s.input.Resume(inputEvents())
-	} else {
-		s.input.Arm(inputEvents())
-	}
-}
+func (s *socket) awaitInput() { s.input.Arm(unix.EPOLLIN) }
 
-var edges = goruntime.Trial("EDGES", 0) == 1
-
-func inputEvents() uint32 {
-	if edges {
-		return unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET
-	}
-	return unix.EPOLLIN
-}
-
-func (s *socket) onInput(worker *await.Worker, events uint32) {
-	s.closing = events != unix.EPOLLIN
+func (s *socket) onInput(worker *await.Worker, _ uint32) {
 	if s.hungry {
 		s.readable <- struct{}{}
 		return
@@ -134,7 +116,6 @@ func (s *socket) Read(p []byte) (int, error) {
 		case n == 0:
 			return 0, io.EOF
 		default:
-			s.drained = int(n) < len(p)
 			return int(n), nil
 		}
 	}
@@ -147,7 +128,7 @@ func (s *socket) awaitRest() {
 		return
 	}
 	s.hungry = true
-	s.input.Arm(inputEvents())
+	s.input.Arm(unix.EPOLLIN)
 	<-s.readable
 	s.hungry = false
 }

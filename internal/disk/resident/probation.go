@@ -3,7 +3,6 @@ package resident
 import (
 	"time"
 
-	"swarmboot/internal/platform/goruntime"
 	"swarmboot/internal/platform/slab"
 )
 
@@ -34,10 +33,10 @@ func (s *shelf) passes() float64 { return float64(s.read.Load()) / float64(s.fil
 // spent returns the shelf on probation that a new one should replace, or nil if the set should grow instead.
 // A shelf that has clearly been read more than once for each guest has passed its probation.
 func (a *arena) spent(guests int64, now time.Duration) (victim *shelf) {
-	if a.held() < guests*triedAllowance {
+	if a.held() < guests*allowance {
 		return nil
 	}
-	held, most := int64(0), float64(guests-1)+triedPass
+	held, most := int64(0), float64(guests-1)+lastPass
 	for _, s := range a.shelves {
 		if s.passes() >= float64(guests+1) {
 			s.tenure = kept
@@ -50,13 +49,8 @@ func (a *arena) spent(guests int64, now time.Duration) (victim *shelf) {
 			victim, most = s, s.passes()
 		}
 	}
-	if held < guests*triedAllowance {
+	if held < guests*allowance {
 		return nil
 	}
 	return victim
 }
-
-var (
-	triedAllowance = int64(goruntime.Trial("ALLOWANCE", allowance>>20)) << 20
-	triedPass      = float64(goruntime.Trial("LAST_PASS", 100*lastPass)) / 100
-)

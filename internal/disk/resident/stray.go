@@ -3,7 +3,6 @@ package resident
 import (
 	"time"
 
-	"swarmboot/internal/platform/goruntime"
 	"swarmboot/internal/platform/slab"
 )
 
@@ -11,11 +10,11 @@ import (
 // So a piece that nobody expected is a stray there, and the next strays reuse its memory. If a guest does come back for it,
 // it is decoded once more and then kept. See journal/dense-hosts.md.
 const (
+	// denseGuests is the fewest whose allowances together exceed a boot.
+	denseGuests = 5
 	// strayAllowance is what all guests together may have in strays before any is given up.
 	strayAllowance = 64 << 20
 )
-
-var denseGuests = int64(goruntime.Trial("DENSE", 5))
 
 // spentStray returns the shelf of strays that a new one should replace, or nil if the set should grow instead.
 func (a *arena) spentStray(now time.Duration) (victim *shelf) {

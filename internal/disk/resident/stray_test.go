@@ -8,7 +8,7 @@ import (
 )
 
 func TestStraysReuseTheirMemoryUntilAGuestComesBack(t *testing.T) {
-	withGuests(t, int(denseGuests), 2*strayAllowance, func(r *rig, private []piece.Ref) {
+	withGuests(t, denseGuests, 2*strayAllowance, func(r *rig, private []piece.Ref) {
 		r.read(private)
 		if r.backed() != strayAllowance {
 			r.t.Errorf("pieces that were read once took %d MiB", r.backed()>>20)
@@ -21,7 +21,7 @@ func TestStraysReuseTheirMemoryUntilAGuestComesBack(t *testing.T) {
 }
 
 func TestStraysDoNotDisplaceTheBootThatGuestsShare(t *testing.T) {
-	withGuests(t, int(denseGuests), 3*strayAllowance, func(r *rig, all []piece.Ref) {
+	withGuests(t, denseGuests, 3*strayAllowance, func(r *rig, all []piece.Ref) {
 		boot, private := all[:len(all)/2], all[len(all)/2:]
 		r.pass(boot)
 		r.read(private)
@@ -32,7 +32,7 @@ func TestStraysDoNotDisplaceTheBootThatGuestsShare(t *testing.T) {
 }
 
 func TestItTakesTwoGuestsToHaveAStrayDecodedForLaterBoots(t *testing.T) {
-	withGuests(t, int(denseGuests), 2*strayAllowance, func(r *rig, private []piece.Ref) {
+	withGuests(t, denseGuests, 2*strayAllowance, func(r *rig, private []piece.Ref) {
 		r.cached.Store(true)
 		r.read(private)
 		before := r.Stats().Decoded

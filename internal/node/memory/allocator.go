@@ -79,10 +79,8 @@ func (a *Allocator) Unwritten(decoded Decoded) int64 {
 	if !decoded.InUse() {
 		return 0
 	}
-	return min(a.unwritten.Load(), mostUnwritten)
+	return a.unwritten.Load()
 }
-
-var mostUnwritten = int64(goruntime.Trial("LINGER", 1<<20)) << 20
 
 // divide returns how much more the slabs in use may take, which may be negative, and whether the machine has memory in plenty.
 // Slabs in use give way when under a sixteenth of the machine's memory is available, and ready ones under a quarter.

@@ -23,7 +23,7 @@ var unseen, dedicated atomic.Int32
 func init() { share(runtime.GOMAXPROCS(0), 0) }
 
 func share(threads, disks int) {
-	unseen.Store(int32(threads * workerEighths / 8))
+	unseen.Store(int32(threads / 2))
 	if 2*disks > threads {
 		dedicated.Store(0)
 	} else {
