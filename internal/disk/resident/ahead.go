@@ -16,7 +16,6 @@ type expectation struct {
 	soon     bool // a guest is about to read it
 	forLater bool // later boots will read it
 	decoded  bool // the set has had it before
-	stray    bool // it had it only as a stray, and nobody has expected it since
 }
 
 // urgency reports false for a piece that is not worth decoding ahead.
@@ -27,12 +26,9 @@ func (e expectation) urgency() (piece.Urgency, bool) {
 	return piece.Bulk, e.forLater
 }
 
-func (e expectation) tenure(guests int64) tenure {
-	switch {
-	case e.forLater || e.decoded && !e.soon:
+func (e expectation) tenure() tenure {
+	if e.forLater || e.decoded && !e.soon {
 		return kept
-	case !e.soon && guests >= denseGuests:
-		return stray
 	}
 	return onProbation
 }
@@ -81,10 +77,8 @@ func (s *Set) expect(name piece.Name, urgency piece.Urgency) {
 	if urgency <= piece.Soon {
 		expected.soon = true
 	} else {
-		// A guest that leaves names all that it has read, so it takes a second one to bring a stray back.
-		expected.forLater = !expected.stray
+		expected.forLater = true
 	}
-	expected.stray = false
 	s.expected.Set(name.Key(), expected)
 }
 
@@ -167,7 +161,7 @@ func (s *Set) nextToLoad(bulkToo bool) (piece.Name, piece.Urgency, bool) {
 			break
 		}
 		name := (*queue)[0]
-		lacked := s.pieces[name.Key()] == nil && !s.givenUp(name)
+		lacked := s.pieces[name.Key()] == nil
 		if lacked && !s.mayDecode(piece.MaxPlain, urgency, now) {
 			*queue = nil // the set is full
 			break
@@ -178,11 +172,4 @@ func (s *Set) nextToLoad(bulkToo bool) (piece.Name, piece.Urgency, bool) {
 		}
 	}
 	return piece.Name{}, 0, false
-}
-
-// givenUp reports whether the set has had a piece, and has had no reason to want it again. It needs s.mu.
-func (s *Set) givenUp(name piece.Name) bool {
-	expected, _ := s.expected.Get(name.Key())
-	_, wanted := expected.urgency()
-	return expected.decoded && !wanted
 }

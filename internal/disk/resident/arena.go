@@ -21,7 +21,6 @@ type tenure uint8
 const (
 	kept        tenure = iota // until the set is full
 	onProbation               // until the guests have passed them
-	stray                     // until the guest that asked for them has moved on
 	tenures
 )
 

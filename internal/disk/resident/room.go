@@ -36,11 +36,8 @@ func (s *Set) crowded(now time.Duration) bool { return now-s.lastCrowded <= stal
 // startShelf reports false if there is no memory to be had. It needs s.mu.
 func (s *Set) startShelf(t tenure, now time.Duration) bool {
 	var victim *shelf
-	switch t {
-	case onProbation:
+	if t == onProbation {
 		victim = s.arena.spent(max(1, s.guests.Load()), now)
-	case stray:
-		victim = s.arena.spentStray(now)
 	}
 	if victim == nil && !s.arena.mayGrow() {
 		victim = s.arena.oldest()

@@ -280,14 +280,14 @@ func (s *Set) place(name piece.Name, size int, urgency piece.Urgency) *entry {
 		return nil
 	}
 	expected, _ := s.expected.Get(name.Key())
-	t := expected.tenure(s.guests.Load())
+	t := expected.tenure()
 	if !s.arena.fits(size, t) && !s.startShelf(t, now) {
 		return nil
 	}
 	e := &entry{name: name}
 	e.decoding.Lock()
 	s.arena.current[t].add(e, size, now)
-	s.expected.Set(name.Key(), expectation{forLater: expected.forLater, decoded: true, stray: t == stray})
+	s.expected.Set(name.Key(), expectation{forLater: expected.forLater, decoded: true})
 	s.pieces[name.Key()] = e
 	s.stats.Decoded += int64(size)
 	if urgency == piece.Demand {
