@@ -119,15 +119,25 @@ func imagesIn(dir string) []store.Record {
 
 func hasTags(version string) bool { return version != "1" && version != firstRelease }
 
+// farmOf reads a store's farm. Releases before 0.4.0 gave farms no ID.
+func farmOf(dir string) catalog.FarmID {
+	type identity struct{ ID catalog.FarmID }
+	file, _ := statefile.Read[struct{ Farm identity }](vfs.OS, filepath.Join(dir, "catalog.json"), 1, 2)
+	return cmp.Or(file.Farm.ID, "original")
+}
+
 func TestEveryEarlierVersionsStoreFoundsALogAndOpensAgain(t *testing.T) {
 	t.Parallel()
 	for _, version := range must.Get(os.ReadDir("testdata")) {
 		for layout, origins := range map[string]int{"alone": 1, "as two copies with a witness": 2} {
+			if origins > 1 && catalog.Marked(vfs.OS, filepath.Join("testdata", version.Name(), "store")) {
+				continue // it has a log already, so there are no catalogues to merge
+			}
 			t.Run(version.Name()+" "+layout, func(t *testing.T) {
 				t.Parallel()
 				dir, ctx := copyOf(t, version.Name()), t.Context()
 				f, images := newFarm(t, dir, origins), imagesIn(filepath.Join(dir, "store"))
-				older, _ := statefile.Read[struct{ ID catalog.FarmID }](vfs.OS, filepath.Join(dir, "store", "farm.json"), 1)
+				older := farmOf(filepath.Join(dir, "store"))
 				for start := range 2 {
 					f.start()
 					f.wantImages(images)
@@ -137,8 +147,8 @@ func TestEveryEarlierVersionsStoreFoundsALogAndOpensAgain(t *testing.T) {
 					if hasTags(version.Name()) && must.Get(f.lookUp("latest")).Name != "rc" {
 						t.Error("the tag has moved")
 					}
-					if id := must.Get(f.List(ctx)).Farm; id != cmp.Or(older.ID, "original") {
-						t.Errorf("the farm %q has become %q, and would refuse its hosts", older.ID, id)
+					if id := must.Get(f.List(ctx)).Farm; id != older {
+						t.Errorf("the farm %q has become %q, and would refuse its hosts", older, id)
 					}
 					// A VM stands on the removed image, and only the origins' files say so.
 					for _, report := range must.Get(f.Collect(ctx, originapi.Retention{Grace: new(time.Duration(0))})).Origins {
