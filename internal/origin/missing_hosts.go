@@ -23,8 +23,8 @@ const (
 
 // rememberHosts carries the watcher's memos over restarts, and lists the hosts that have not come back. The catalogue knows which there are.
 func (o *Origin) rememberHosts(path string) {
-	saved, _ := statefile.Read[[]dashboard.Memo](o.disk, path, racksVersion) // without it they are missing, in no rack
-	o.watcher.Recall(saved)
+	var saved []dashboard.Memo
+	recall := o.watcher.BeginRecall() // check-ins and lookups do not wait for the file, which is large in a large farm
 	save := func() (err error) {
 		if now := o.watcher.Memos(); !reflect.DeepEqual(now, saved) {
 			err = statefile.Write(o.disk, path, racksVersion, now)
@@ -35,6 +35,8 @@ func (o *Origin) rememberHosts(path string) {
 		return err
 	}
 	o.tasks.Go(func() {
+		saved, _ = statefile.Read[[]dashboard.Memo](o.disk, path, racksVersion) // without it they are missing, in no rack
+		recall(saved)
 		muster := muster{expected: map[string]bool{}}
 		muster.known, _ = o.listedHosts()
 		if !retry.Sleep(o.ctx, returnTime) {

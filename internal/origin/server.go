@@ -2,8 +2,13 @@ package origin
 
 import (
 	"crypto/tls"
+	"net"
 	"net/http"
+	"runtime"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/swarm/link"
@@ -24,6 +29,7 @@ func (o *Origin) newServer(ring *keys.Ring) *http.Server {
 		ReadHeaderTimeout: stallTimeout,
 		MaxHeaderBytes:    16 << 10,
 		ErrorLog:          newServerLog(o.log, ring, &o.condition.wrongKey),
+		ConnState:         o.conns.follow,
 		Protocols:         new(http.Protocols),
 		HTTP2: &http.HTTP2Config{
 			SendPingTimeout: pingAfter, PingTimeout: pingTimeout, WriteByteTimeout: stallTimeout,
@@ -41,4 +47,26 @@ func (o *Origin) newServer(ring *keys.Ring) *http.Server {
 	}
 	server.Protocols.SetHTTP2(true)
 	return server
+}
+
+// openConns has the server's connections as its keys.
+type openConns struct{ sync.Map }
+
+func (c *openConns) follow(conn net.Conn, state http.ConnState) {
+	switch state {
+	case http.StateNew:
+		c.Store(conn, nil)
+	case http.StateClosed:
+		c.Delete(conn)
+	}
+}
+
+// drop closes the sockets. The server would say farewell on each in turn, which keeps a large farm waiting for the next start.
+func (c *openConns) drop() {
+	var closing errgroup.Group
+	closing.SetLimit(runtime.GOMAXPROCS(0))
+	for conn := range c.Range {
+		closing.Go(conn.(*tls.Conn).NetConn().Close)
+	}
+	_ = closing.Wait() // one fails only if it is closed already
 }

@@ -85,7 +85,7 @@ func (f *fixture) restartOrigin() {
 	var memos []Memo
 	must.Pass(f.t, json.Unmarshal(must.Get(json.Marshal(f.watcher.Memos())), &memos))
 	f.watcher = New(f)
-	f.watcher.Recall(memos)
+	f.watcher.BeginRecall()(memos)
 }
 
 func TestTroubleOutlastsTheOrigin(t *testing.T) {
@@ -182,7 +182,7 @@ func TestTheFirstReleasesMemosAreRead(t *testing.T) {
 		var memos []Memo
 		must.Pass(t, json.Unmarshal([]byte(`[{"addr":"a:1","rack":"r1"},{"addr":"b:1","rack":"r2","drain":"drained"},{"addr":"forgotten:1"}]`), &memos))
 		f.watcher = New(f)
-		f.watcher.Recall(memos)
+		f.watcher.BeginRecall()(memos)
 		f.watcher.Expect("a:1", false)
 		f.watcher.Expect("b:1", false)
 		f.expect("hosts", f.view().Hosts, "[{a:1   r1 missing not checked in for 0s 0} {b:1   r2 drained  0}]")

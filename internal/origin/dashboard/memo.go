@@ -73,10 +73,15 @@ func (w *Watcher) Memos() []Memo {
 	return memos
 }
 
-// Recall takes the last run's memos, and must come before Run and View. A host is listed only once it checks in, or is expected.
-func (w *Watcher) Recall(memos []Memo) {
-	for _, memo := range memos {
-		w.recalled[memo.Addr] = memo
+// BeginRecall holds up all other methods until recall has been given the last run's memos. It must come before Run and View.
+// A host is listed only once it checks in, or is expected.
+func (w *Watcher) BeginRecall() (recall func([]Memo)) {
+	w.mu.Lock()
+	return func(memos []Memo) {
+		defer w.mu.Unlock()
+		for _, memo := range memos {
+			w.recalled[memo.Addr] = memo
+		}
 	}
 }
 
