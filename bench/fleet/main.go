@@ -134,11 +134,15 @@ func (f *farm) restartOrigins() {
 func (f *farm) untilAllAreIn(event func()) string {
 	began, want := time.Now(), f.checkIns.Load()+2*int64(*hosts)
 	event()
+	ended := time.Since(began)
+	await(func() bool { return f.checkIns.Load() > want-2*int64(*hosts) })
+	first := time.Since(began)
 	await(func() bool { return f.checkIns.Load() >= want })
 	in := time.Now()
 	last := func() time.Time { return time.Unix(0, max(f.lastRoster.Load(), in.UnixNano())) }
 	await(func() bool { return time.Since(last()) > 2*time.Second })
-	return fmt.Sprintf("all in after %.2f s, over after %.2f s", in.Sub(began).Seconds(), last().Sub(began).Seconds())
+	return fmt.Sprintf("begun after %.2f s, one in after %.2f s, all in after %.2f s, over after %.2f s",
+		ended.Seconds(), first.Seconds(), in.Sub(began).Seconds(), last().Sub(began).Seconds())
 }
 
 func (f *farm) attachAll() string {
