@@ -24,9 +24,6 @@ const (
 	reportPeriod = time.Second      // while the report changes
 	repeatPeriod = 30 * time.Second // while it does not
 	savePeriod   = 2 * time.Second  // of the ledger, for changes that nobody waits for
-	// returnPause is the time from a check-in's first report to its second, for each host in the farm, if that exceeds reportPeriod.
-	// After an origin's restart, the hosts that are back then leave its processors to the handshakes of the rest.
-	returnPause = 500 * time.Microsecond
 )
 
 // checkInBackoff paces a host that cannot check in. A farm of up to 10,000 hosts then tries each origin at most some 13,000 times a second.
@@ -217,7 +214,7 @@ func (f *following) checkIn(ctx context.Context, origin string, returning bool, 
 	replies := make(chan *Reply)
 	sender.Go(func() {
 		defer pulses.Close()
-		f.sendPulses(ctx, json.NewEncoder(pulses), hello, told, f.client.reportDue(origin), replies)
+		f.sendPulses(ctx, json.NewEncoder(pulses), hello.Caller.ID, told, f.client.reportDue(origin), replies)
 	})
 	var tried revocationSums
 	var bulletin catalog.Bulletin
@@ -292,8 +289,8 @@ func (f *following) heed(welcome Welcome) {
 
 // sendPulses sends a statement as soon as it changes, and a report once a period or when it is due.
 // It ends if the host takes a new ID, or once it has said that it has left.
-func (f *following) sendPulses(ctx context.Context, to *json.Encoder, hello Hello, told *receipts, reportDue <-chan struct{}, replies <-chan *Reply) {
-	tick := time.NewTicker(max(reportPeriod, time.Duration(hello.Roster.Up)*returnPause))
+func (f *following) sendPulses(ctx context.Context, to *json.Encoder, id string, told *receipts, reportDue <-chan struct{}, replies <-chan *Reply) {
+	tick := time.NewTicker(reportPeriod)
 	defer tick.Stop()
 	told.checkedIn()
 	var said uint64
@@ -317,7 +314,7 @@ func (f *following) sendPulses(ctx context.Context, to *json.Encoder, hello Hell
 				report.Dated = sent // which is no change
 			}
 		}
-		if now.ID != hello.Caller.ID || pulse != (Pulse{}) && to.Encode(pulse) != nil || now.Left {
+		if now.ID != id || pulse != (Pulse{}) && to.Encode(pulse) != nil || now.Left {
 			return
 		}
 		if pulse.Report != nil {
@@ -327,7 +324,6 @@ func (f *following) sendPulses(ctx context.Context, to *json.Encoder, hello Hell
 		case <-tick.C:
 			due = true
 			told.tick()
-			tick.Reset(reportPeriod)
 		case <-reportDue:
 			due = true
 		case <-changed:
