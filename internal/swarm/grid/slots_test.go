@@ -116,3 +116,25 @@ func TestNoSlotMovesAsANewFarmBecomesStocked(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkGrowingRack reports what each join moves as a rack grows to 200 hosts, over the newcomer's equal part of the rack's copies.
+func BenchmarkGrowingRack(b *testing.B) {
+	members := farm(200, racksOf(200))
+	for b.Loop() {
+		var sum, worst, most, over float64
+		for hosts := 2; hosts <= len(members); hosts++ {
+			got := moved(members[:hosts-1], members[:hosts])
+			ratio := got * float64(hosts) / moved(nil, members[:hosts])
+			sum, worst, most = sum+got, max(worst, ratio), max(most, got)
+			if ratio > 2 {
+				over++
+			}
+		}
+		b.ReportMetric(sum, "images-in-all")
+		b.ReportMetric(most, "images-at-once")
+		b.ReportMetric(worst, "worst-ratio")
+		b.ReportMetric(over, "joins-over-2")
+		b.ReportMetric(moved(nil, members[:48]), "copies-at-48")
+		b.ReportMetric(moved(nil, members), "copies-at-200")
+	}
+}
