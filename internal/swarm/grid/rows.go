@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	minRow = 4  // smaller racks are pooled, so that a piece has all of its alternate delegates
-	maxRow = 64 // larger racks are split, since a host has a link to each of its row
+	minRow = 4     // smaller racks are pooled, so that a piece has all of its alternate delegates
+	maxRow = slots // a larger row would have hosts with no slot
 )
 
 // row is hosts that fetch each piece once between them.
