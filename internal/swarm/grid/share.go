@@ -21,7 +21,7 @@ func (v View) Share(standingInFor ...string) Share {
 		away[i] = m.Down && slices.Contains(standingInFor, m.Addr)
 	}
 	share := Share{inService: true}
-	for slot, owner := range v.row.deal.owner {
+	for slot, owner := range v.half().owner {
 		if int(owner) == v.host {
 			share.own.add(slot)
 		} else if away[owner] {
