@@ -23,10 +23,7 @@ func (v View) Route(addrs []string, key uint64) (Rank, []string) {
 			row, pod, addrs := v.above(addrs, slot)
 			return rank(choice, row, pod), addrs
 		}
-		if int(v.half().owner[slot]) == v.host {
-			return rank(choice, choices, choices), appendLive(addrs, v.row.delegate(slot))
-		}
-		addrs = appendLive(addrs, &v.row.members[v.half().owner[slot]])
+		addrs = appendLive(addrs, v.row.delegate(slot))
 	}
 	return rank(hostChoices, 0, 0), addrs
 }
@@ -55,7 +52,7 @@ func appendLive(addrs []string, m *Member) []string {
 }
 
 // Delegate returns the index in Row of the key's first delegate.
-func (v View) Delegate(key uint64) int { return int(v.half().owner[slotOf(key, 0)]) }
+func (v View) Delegate(key uint64) int { return int(v.row.deal.owner[slotOf(key, 0)]) }
 
 // NextRoot returns the key's first alternate root that is live, or "".
 func (v View) NextRoot(key uint64) string {

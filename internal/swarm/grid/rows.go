@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 )
 
 const (
@@ -18,7 +17,6 @@ type row struct {
 	candidate
 	name    string
 	members []Member // in order of address
-	halves  [2]*deal // the delegates that each half of the row asks
 }
 
 func newRow(name string, members []Member) *row {
@@ -40,38 +38,8 @@ func newRow(name string, members []Member) *row {
 		}
 	}
 	r.deal = dealSlots(players)
-	for side := range r.halves {
-		r.halves[side] = r.dealHalf(side, slices.Clone(players))
-	}
 	return r
 }
-
-// side is the half to which a host will belong when the row is split.
-func (r *row) side(host int) int {
-	bit := len(r.name) - len(strings.TrimLeft(r.name, "01"))
-	return int(hash(r.members[host].Addr) >> bit & 1)
-}
-
-// dealHalf gives a half its own delegates for a part of the slots, which grows from none to all as the row fills.
-func (r *row) dealHalf(side int, players []player) *deal {
-	for i := range players {
-		if r.side(i) != side {
-			players[i].weight = 0
-		}
-	}
-	apart := min(slots, (2*len(players)-maxRow)*slots/maxRow)
-	if apart <= 0 || !slices.ContainsFunc(players, func(p player) bool { return p.weight > 0 }) {
-		return r.deal
-	}
-	half := &deal{owner: r.deal.owner, held: make([]int, len(players))}
-	copy(half.owner[:apart], dealSlots(players).owner[:])
-	for _, host := range half.owner {
-		half.held[host]++
-	}
-	return half
-}
-
-func (v View) half() *deal { return v.row.halves[v.side] }
 
 func byAddr(a, b Member) int { return cmp.Compare(a.Addr, b.Addr) }
 func byName(a, b *row) int   { return cmp.Compare(a.name, b.name) }

@@ -21,7 +21,7 @@ func (v View) Share(standingInFor ...string) Share {
 		away[i] = m.Down && slices.Contains(standingInFor, m.Addr)
 	}
 	share := Share{inService: true}
-	for slot, owner := range v.half().owner {
+	for slot, owner := range v.row.deal.owner {
 		if int(owner) == v.host {
 			share.own.add(slot)
 		} else if away[owner] {

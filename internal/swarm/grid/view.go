@@ -9,7 +9,6 @@ type View struct {
 	pod  *pod
 	row  *row
 	host int // its index in the row
-	side int
 }
 
 // View returns self's view. A host that is not in the grid sees only itself.
@@ -19,7 +18,7 @@ func (g *Grid) View(self string) View {
 		for _, p := range s.pods {
 			for _, r := range p.rows {
 				if host, found := find(r.members, self); found {
-					return View{g, s, p, r, host, r.side(host)}
+					return View{g, s, p, r, host}
 				}
 			}
 		}
@@ -38,14 +37,14 @@ func (v View) Row() []Member { return v.row.members }
 func (v View) Position() int { return v.host }
 
 // Part returns the fraction of the keys whose first delegate has the given index in Row.
-func (v View) Part(position int) float64 { return float64(v.half().held[position]) / slots }
+func (v View) Part(position int) float64 { return float64(v.row.deal.held[position]) / slots }
 
 // Lags reports whether a host of this row with that speed has less than a full share.
 func (v View) Lags(mbit int) bool { return weigh(mbit, v.row.mbit) < fullWeight }
 
 // SameDelegates reports whether Position and Delegate give the same in both views. The other may be the zero View.
 func (v View) SameDelegates(other View) bool {
-	return other.row != nil && v.host == other.host && len(v.Row()) == len(other.Row()) && v.half().owner == other.half().owner
+	return other.row != nil && v.host == other.host && len(v.Row()) == len(other.Row()) && v.row.deal.owner == other.row.deal.owner
 }
 
 // rings lists this host's row, its site and, if that is not everybody, the whole roster.

@@ -73,7 +73,7 @@ func (s *Scheduler) serve(c Client, m *wire.Message) {
 		return
 	}
 	f := s.fetchFor(m.Ref(), m.Urgency, m.Guest)
-	if s.inRow(c.Addr()) && len(f.tried) == 0 && s.reason(f) != Share {
+	if s.inRow(c.Addr()) && len(f.tried) == 0 {
 		// The sender has given up on the row's earlier delegates. Finding out why would take as long again.
 		f.route = slices.DeleteFunc(f.route, s.inRow)
 	}
