@@ -65,9 +65,16 @@ func (s *Scheduler) commonQueue() time.Duration {
 
 // linkIsFull reports that most peers' latest answers queued on their way. One slow peer cannot make that so, nor can distance,
 // nor the origins alone, whose own links may be the full ones.
+//
+// A link's queue is short, so the whole allowance for starvation would hide it on any busy host. While reads wait to leave this host,
+// the link is the likelier cause, and only the least allowance counts.
 func (s *Scheduler) linkIsFull() bool {
-	slow, quick := s.answers(anyPeer, fullQueue+s.slack)
-	slowOrigins, _ := s.answers(isOrigin, fullQueue+s.slack)
+	limit := fullQueue + s.slack
+	if s.queuedFor(0) {
+		limit = fullQueue + s.leastTurn()
+	}
+	slow, quick := s.answers(anyPeer, limit)
+	slowOrigins, _ := s.answers(isOrigin, limit)
 	return slow > max(quick, slowOrigins, 1)
 }
 

@@ -76,10 +76,13 @@ func (s *Scheduler) measureRouteSlack() {
 	}
 	turn := s.slack
 	if answers > 0 {
-		turn = min(turn, queued/answers+s.slack/8)
+		turn = min(turn, queued/answers+s.leastTurn())
 	}
 	s.routeSlack = routeTurns * turn
 }
+
+// leastTurn is the part of the kernel's figure that counts even while answers are quick.
+func (s *Scheduler) leastTurn() time.Duration { return s.slack / 8 }
 
 // turn is what starvation adds to one answer.
 func (s *Scheduler) turn() time.Duration { return s.routeSlack / routeTurns }
