@@ -23,9 +23,6 @@ const (
 	leastQuorum, guestsPerVote = 2, 20
 	// A listed piece is hot once over one in hotShare guests have read it. A plan asks for half, but these boots are not over.
 	hotShare = 4
-	// Guests of one job read much the same in different orders, so any listed piece is hot while the hot set is less than hotLead times
-	// what its reader has read. That bounds what a host fetches for other jobs.
-	hotLead = 2
 )
 
 // Offsets are those of a Boot, with its compact form in JSON.
@@ -99,10 +96,9 @@ type livePiece struct {
 
 // scout is a guest whose reads are counted.
 type scout struct {
-	heard  time.Time
-	pieces int   // that it has reported
-	last   int64 // the offset of its latest read, or -1
-	tail   int   // the place of the last piece that it read while that ended a run, or -1
+	heard time.Time
+	last  int64 // the offset of its latest read, or -1
+	tail  int   // the place of the last piece that it read while that ended a run, or -1
 }
 
 // Exchange counts a host's report, and returns what the host has yet to hear.
@@ -164,14 +160,13 @@ func (p *liveProfile) count(s *scout, offset int64) {
 		return
 	}
 	counted.readers++
-	s.pieces++
 	if !counted.listed && int(counted.readers) >= p.quorum() && len(p.listed) < MaxBootPieces {
 		counted.listed, counted.place = true, uint32(len(p.listed))
 		p.follow(s, p.pieces[s.last]) // another guest may have had that piece listed since
 		p.list(offset, s.tail)
 	}
 	p.follow(s, counted)
-	if counted.listed && !counted.hot && (int(counted.readers)*hotShare > p.guests || len(p.hot) < hotLead*s.pieces) {
+	if counted.listed && !counted.hot && int(counted.readers)*hotShare > p.guests {
 		counted.hot, p.hot = true, append(p.hot, offset)
 	}
 	p.pieces[offset], s.last = counted, offset

@@ -45,15 +45,13 @@ func TestGuestsThatPartWaysLeaveSeparateRuns(t *testing.T) {
 	}
 }
 
-func TestBeyondTwiceAGuestsReadsAPieceIsHotOnlyIfOverAQuarterOfTheGuestsReadIt(t *testing.T) {
+func TestAPieceIsHotOnceOverAQuarterOfTheGuestsHaveReadIt(t *testing.T) {
 	var live Live
 	live.hear(nil, 1, 2, 3, 4, 5, 6, 7, 8)
-	live.hear(atBlocks(1), 5, 6)
-	live.hear(atBlocks(2), 7, 8)
-	if news := live.hear(atBlocks(5), 1, 2); len(news.Listed) != 3 || !slices.Equal(news.Hot, atBlocks(1, 2)) {
+	if news := live.hear(atBlocks(5), 1, 2); len(news.Listed) != 1 || len(news.Hot) != 0 {
 		t.Errorf("with two of eight: %+v", news)
 	}
-	if news := live.hear(atBlocks(5), 3, 4); !slices.Equal(news.Hot, atBlocks(1, 2, 5)) {
+	if news := live.hear(atBlocks(5), 3, 4); !slices.Equal(news.Hot, atBlocks(5)) {
 		t.Errorf("with four of eight: %+v", news)
 	}
 }

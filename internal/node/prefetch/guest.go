@@ -73,9 +73,6 @@ func (g *Guest) touch(e index.Entry) (outgrown bool) {
 		near, far, sure := g.ahead.next(e)
 		g.speculate(g.piecesOf(g.batch[:0], near), piece.Soon)
 		g.speculate(g.piecesOf(g.batch[:0], far), piece.Bulk)
-		if g.ahead.lost() {
-			g.speculate(g.piecesOf(g.batch[:0], g.seen.regionToFetch(e.Offset)), piece.Bulk)
-		}
 		if batch := g.piecesOf(g.batch[:0], sure); len(batch) > 0 {
 			g.image.Decode(batch, piece.Soon)
 		}

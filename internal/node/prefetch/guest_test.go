@@ -112,27 +112,6 @@ func TestALostGuestReadsAheadAtOnceAndRamps(t *testing.T) {
 	}
 }
 
-func TestALostGuestGetsWholeRegionsOnlyIfItsReadsAreDense(t *testing.T) {
-	scenario(t, func(f *fixture) {
-		const region = regionSize / plainSize
-		g := f.start().Guest()
-		for i := range 20 {
-			f.read(g, count(2*i*region+10, 2*i*region+15)...)
-		}
-		if got := f.take(piece.Bulk); len(got) > 0 {
-			f.Errorf("scattered reads brought %v", got)
-		}
-		f.read(g, count(50*region, 60*region)...)
-		f.take(piece.Bulk)
-		f.read(g, 70*region+25, 70*region+15)
-		f.want(piece.Bulk)
-		f.read(g, 70*region+5)
-		f.want(piece.Bulk, count(70*region, 71*region))
-		f.read(g, 70*region)
-		f.want(piece.Bulk)
-	})
-}
-
 func TestABootIsTheOrderOfFirstReads(t *testing.T) {
 	scenario(t, func(f *fixture) {
 		g := f.start().Guest()

@@ -1,17 +1,12 @@
 package prefetch
 
-import (
-	"math/bits"
-
-	"swarmboot/internal/image/piece"
-)
+import "swarmboot/internal/image/piece"
 
 // pieceSet holds pieces of one image by their offsets, with a bit for each block. Neighbours share a word,
 // so a guest that reads in sequence seldom waits for memory here. The zero value is empty.
 type pieceSet struct {
-	words   map[int64]uint64
-	count   int
-	regions int // that have a piece in the set
+	words map[int64]uint64
+	count int
 }
 
 func wordAndBit(offset int64) (word int64, bit uint64) {
@@ -24,24 +19,10 @@ func (s *pieceSet) has(offset int64) bool {
 	return s.words[word]&bit != 0
 }
 
-// inRegion counts the pieces that start in the same region as offset.
-func (s *pieceSet) inRegion(offset int64) (count int) {
-	region := regionOf(offset)
-	first, _ := wordAndBit(region.start)
-	end, _ := wordAndBit(region.end)
-	for word := first; word < end; word++ {
-		count += bits.OnesCount64(s.words[word])
-	}
-	return count
-}
-
 // add takes a piece that the set lacks.
 func (s *pieceSet) add(offset int64) {
 	if s.words == nil {
 		s.words = map[int64]uint64{}
-	}
-	if s.inRegion(offset) == 0 {
-		s.regions++
 	}
 	word, bit := wordAndBit(offset)
 	s.words[word] |= bit

@@ -61,7 +61,7 @@ func (r *readAhead) next(e index.Entry) (near, far, likely extent) {
 	s := r.streamOf(e)
 	window := min(2*max(0, s.hits-strayAllowance), maxWindow)
 	r.detour = max(0, r.detour-1)
-	if r.lost() {
+	if r.detour == 0 && r.offPlan > lostShare && (!s.remote || !r.guided) {
 		window = min(lostWindow+s.hits, maxWindow)
 	}
 	near = advance(&s.urgent, e.End(), min(window, nearWindow))
@@ -73,11 +73,6 @@ func (r *readAhead) next(e index.Entry) (near, far, likely extent) {
 	}
 	s.start = min(s.start, e.Offset)
 	return near, far, likely
-}
-
-// lost reports that no profile explains the guest's latest stream, and that it is no stray either.
-func (r *readAhead) lost() bool {
-	return r.detour == 0 && r.offPlan > lostShare && (!r.streams[0].remote || !r.guided)
 }
 
 // advance moves a mark to reach bytes past a read's end, and returns what it passed. A mark that the guest has left starts again.

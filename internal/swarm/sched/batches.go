@@ -9,13 +9,7 @@ import (
 
 // An exchange of messages costs both hosts more processor time than a piece's bytes do. Bulk prefetch is in no hurry,
 // so it travels in batches: it is asked for a batch at a time, and a relay passes it on a batch at a time. See journal/batches.md.
-const (
-	batchBytes  = 128 << 10
-	batchPieces = 4 // of the usual size
-	batchDelay  = 2 * prompt
-	// contendedSlack is that of a host that waits for a processor a fifth of the time.
-	contendedSlack = starvedWeight * 250 * time.Microsecond
-)
+const batchBytes = 128 << 10
 
 // startBulk gives the lanes their turns. One that is half empty is filled, with at least a batch. In a long row, the window
 // holds fewer batches than there are lanes, so the others wait. This host's own lane never does, since the whole row waits for it.
@@ -26,7 +20,7 @@ func (s *Scheduler) startBulk() {
 		at := (first + i) % len(b.lanes)
 		l := b.lanes[at]
 		hasTurn := l.own || free > 0 && !s.starved()
-		if !hasTurn || len(l.queues[piece.Bulk]) == 0 || !s.halfEmpty(l) || s.awaitsBatch(l) || s.world.Congested() {
+		if !hasTurn || len(l.queues[piece.Bulk]) == 0 || !s.halfEmpty(l) || s.world.Congested() {
 			continue
 		}
 		before := l.inFlight
@@ -38,17 +32,6 @@ func (s *Scheduler) startBulk() {
 }
 
 func (s *Scheduler) halfEmpty(l *lane) bool { return l.inFlight <= s.laneWindow(l)/2 }
-
-// awaitsBatch reports that a lane's bulk should wait, to save processor time. Speculative bulk is queued a piece or two at a time,
-// and has a window of its own, so it would seldom leave in batches. With processors to spare it does not wait, since a guest may be close behind.
-func (s *Scheduler) awaitsBatch(l *lane) bool {
-	queue := l.queues[piece.Bulk]
-	if queue[0].tag&piece.Speculative == 0 || s.slack < contendedSlack {
-		return false
-	}
-	few := len(queue) < batchPieces && s.now-queue[0].at < batchDelay
-	return few || l.speculative > max(0, l.partOf(s.speculationWindow())-batchBytes)
-}
 
 // freeWindow is what the lanes leave of the window. After a tick, a slow delegate keeps no more of it than its own part.
 func (s *Scheduler) freeWindow() int {
