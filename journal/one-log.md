@@ -78,6 +78,7 @@ that, since the log names no other voter, and 0.4.0 had refused it. A lone log n
 **The size was guessed wrong.** The study expected 1,900 new lines against 3,400 deleted, from a prototype of 620. The catalogue did shrink by a third, with its migration included.
 But the council took 2,600 lines, for founding, finding its own address, saving off the loop and saying what is wrong, none of which the prototype had. So `internal/origin` has grown, from
 12,838 lines to about 15,000. The council knows nothing of origins, and moving it to `platform` would have met the target on paper. That changes nothing for a reader, so it stays where it is.
+[size-of-the-origin](size-of-the-origin.md) accounts for each part.
 
 **The older catalogue does not list its origins.** I assumed that it did, and that a founding would therefore wait for them whatever `peers` said. It lists only the
 forgotten ones, and the others are in `contacts.json`. That came out only because the fix of [X61](bugs/X61-forced-upgrade-drops-later-tag.md) did nothing.

@@ -62,3 +62,33 @@ is still 1.1 GB from each origin, and 8 to 9 s where it was 10 to 11. The log al
 
 The target of 3 s was set on 12 cores. There, at 4a87ab83, a restart under 5,000 stand-ins was over after 3.18, 3.18 and 2.73 s, and after 3.31 in a storm. No attach failed,
 and an origin peaked at 1,030 MB. So the target is still just missed.
+
+## On 32 cores
+
+The 7 s behind the target were measured on 12 cores, so these figures are from a larger machine than the target's. Each row is three runs on a fresh VM, in turn with the others of its table. A run has three restarts,
+and a fourth while all hosts attach. For 0.4.0 the rig was built against that release's client, with one hook added to skim the roster.
+
+| | Restarts (s) | Median | With all hosts attaching (s) | Failed attaches | An origin's peak (MB) |
+|---|---|---|---|---|---|
+| 0.4.0 | 5.63, 4.54, 7.92; 5.06, 4.65, 5.46; 3.70, 4.67, 3.83 | 4.67 | 11.14, 12.76, 12.19 | 5,001 in each storm | 2,597, 2,119, 2,308 |
+| With step 6 | 3.55, 2.37, 2.34; 2.56, 2.98, 2.55; 2.19, 2.33, 2.35 | 2.37 | 2.90, 2.80, 2.73 | 0 | 1,035, 1,040, 904 |
+
+| On a second VM | Restarts (s) | Median | With all hosts attaching (s) | Failed attaches | Peak in the restarts (MB) |
+|---|---|---|---|---|---|
+| With step 6 (8cb10606) | 2.45, 2.08, 2.22; 2.56, 2.31, 2.57; 2.15, 2.20, 2.22 | 2.22 | 4.61, 3.06, 2.54 | 0 | 1,010, 1,004, 1,001 |
+| **With steps 4 and 5 again, as it stands** (88e0ecd8) | 1.78, 1.87, 1.78; 1.63, 1.89, 1.72; 1.66, 1.79, 1.79 | **1.78** | 2.67, 2.44, 2.23 | 0 | 981, 1,023, 1,009 |
+| With step 7 too (1f68ad3e) | 3.65, 2.65, 2.64; 1.87, 1.74, 1.66; 1.87, 1.74, 1.80 | 1.87 | 3.22, 2.44, 2.41 | 0 | 1,063, 863, 1,053 |
+
+The VM's host withheld processors in the first run of each row, and in all three of 0.4.0.
+
+**The profile is flat.** On an origin, handshakes take 21%, the kernel's sending 15%, garbage collection 9% or more, and decoding 8%. With cores to spare, the largest part that could be cut was serial:
+0.7 s to stop, mostly closing 5,000 TLS connections in turn and exiting, and 0.26 s from the start to the first check-in, mostly reading the memos.
+
+**Steps 4 and 5 are back.** Taking them out was a wrong conclusion from a rig whose stand-ins kept all 8 cores busy, which real hosts cannot do to an origin. They cut those two times to 0.39 and 0.10 s.
+
+**6. One connection for the log.** A member pulled revocations on one connection and then called the log on another. Each waited in the listener's backlog behind the hosts, so on 8 cores a leader came 2.3 to 4.7 s after the start.
+Both now use one. That does not shorten the restart. The real node's slowest attach was 3.8, 3.3, 2.1 and 5.1 s against 3.3, 5.0, 4.8 and 4.0, in one run each, which shows little. It stays because it costs nothing.
+
+**7. A later second report** lost, and ab5e57cb takes it out. Hosts that were back put off their next report by 2.5 s. That saved a tenth of an origin's processor time, and no time.
+
+On 8 cores the target is still missed: 3.02, 3.99 and 4.35 s, against 3.49, 4.39 and 4.82 without steps 4 and 5, in one run each. It was not measured again on 12.
