@@ -67,13 +67,14 @@ func (o *Origin) offers(record store.Record) bool {
 // It never gives a tag unconfirmed, and never says so that an image does not exist.
 func (o *Origin) lookUpAnyhow(ctx context.Context, q originapi.Confirmation) (originapi.Answer, error) {
 	record, err := o.catalog.LookUp(q.Name)
-	if errors.Is(err, store.ErrRemoved) {
+	switch {
+	case errors.Is(err, store.ErrRemoved):
 		return originapi.Answer{}, err
-	} else if errors.Is(err, store.ErrNotFound) {
+	case errors.Is(err, store.ErrNotFound):
 		if proposal, unlogged := o.notice(ctx, q.Name); unlogged {
 			return originapi.Answer{Record: proposal, Unconfirmed: true}, nil
 		}
-	} else if record.Name != q.Name {
+	case record.Name != q.Name:
 		o.prepareLoneAnswer(ctx, q.Name)
 	}
 	timeout := nameTimeout
