@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"time"
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
@@ -15,6 +16,9 @@ import (
 
 // maxPulls is how many pieces one publisher is asked for at once. They fill 1 Gb/s at a distance of 30 ms.
 const maxPulls = 256
+
+// promoteAfter bounds a prefetch's wait behind demand, since a promotion that comes just before its pull is lost.
+const promoteAfter = 750 * time.Millisecond
 
 // A lender is an early publisher, from which the origin pulls the pieces that hosts ask for before the upload has brought them.
 // The origin also keeps those, so that they cross the publisher's link only once. It may fail to keep any of them,
@@ -148,17 +152,20 @@ func (l *lender) next(wait bool) (p pull, ok bool) {
 func (l *lender) pull(ctx context.Context, name piece.Name, urgency piece.Urgency) []byte {
 	p, queue := pull{name, make(chan []byte, 1)}, l.prefetch
 	var promoted chan struct{}
+	var overdue <-chan time.Time
 	if urgency == piece.Demand {
 		queue = l.demand
 	} else {
-		promoted = make(chan struct{})
+		promoted, overdue = make(chan struct{}), time.After(promoteAfter)
 		l.promotions.Store(name, promoted)
 		defer l.promotions.CompareAndDelete(name, promoted)
 	}
 	for {
 		select {
 		case queue <- p:
-			queue, promoted = nil, nil
+			queue, promoted, overdue = nil, nil, nil
+		case <-overdue:
+			queue = l.demand
 		case <-promoted:
 			queue, promoted = l.demand, nil
 		case stored := <-p.answer:

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
@@ -209,6 +210,19 @@ func TestAPromotedPullPassesPrefetch(t *testing.T) {
 			if p, _ := l.next(false); p.name != want {
 				t.Errorf("the publisher is asked for %s, and not for %s", p.name, want)
 			}
+		}
+	})
+}
+
+func TestDemandCannotStarveAPull(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		l := &lender{demand: make(chan pull), prefetch: make(chan pull)}
+		go l.pull(t.Context(), piece.Name{1}, piece.Soon)
+		select {
+		case <-l.demand:
+		case <-time.After(2 * promoteAfter):
+			t.Error("the pull still waits behind all demand")
 		}
 	})
 }
