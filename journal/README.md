@@ -46,6 +46,7 @@ Entries name releases by commit or by order:
 | A design that lost | Why | Entry | Commit |
 |---|---|---|---|
 | Reads that skip their route, and go straight to an origin or to any holder | With no plan, a simulated boot took 9.3 to 10.5 s against 8.2. | [routing](routing.md) | 86c594b |
+| Never splitting a rack, or splitting it a few slots at a time | They were tried to make a join move less. A row still splits at once. | [slots](slots.md) | cf106e4, 68de8b3 |
 | Guessing a link's speed from the host's own traffic | That measures demand, so the hosts that boot first look fast. | [measured-speed](measured-speed.md) | 89b05cf |
 | Sending a guest's read past an empty delegate | Giving empty hosts no share was faster. | [empty-hosts](empty-hosts.md) | ba47ad3 |
 | A window for each lane of prefetch | Boots were no faster, in runs that varied widely. | [scheduler](scheduler.md) | ea1dc02 |
@@ -55,6 +56,7 @@ Entries name releases by commit or by order:
 | Leaving an origin's network card to TCP | The worst read doubled. | [origin-pacing](origin-pacing.md) | ae88e26 |
 | Letting only 40 hosts ask the origins | Its cost was measured, and its gain at full size was a guess. | [inlets](inlets.md) | de07e2f |
 | Reading whole extents of packs from a cold store | It gains only when nearly every piece is wanted. | [cold-store](cold-store.md) | 055f294 |
+| Putting off a host's second report after the origins restart | It saved processor time, but the restart was no shorter. | [roster-differences](roster-differences.md) | 1f68ad3 |
 | Two threads for direct reads | They did not beat one. | [cold-store](cold-store.md) | b3260b8 |
 | Reading cached pages without telling Go's scheduler | A read that hangs would stop the whole process. | [farm-costs](farm-costs.md) | 7561d17 |
 
@@ -79,6 +81,7 @@ Entries name releases by commit or by order:
 |---|---|---|---|
 | Other windows and gains for steering | They lost in a model of a storm. | [steering](steering.md) | a78991f |
 | One host of a rack collects a run of neighbouring pieces | It saved 4% of a host's processor time, and the median boot was 5% slower. | [batches](batches.md) | d2bc689 |
+| Whole regions, an earlier hot set and batched speculation for guests with no plan | Together they gained about 3%, and took 15% more from the origins. | The message of 8927d0b | 77deca9, 0f781f8, 107e198 |
 | One copy of a release for the whole farm | An unforeseen read has to leave the rack. | [placement](placement.md) | 5b5f26a |
 | A fetcher of its own for uploads, with a rate limit | It was released in 0.2.0. The placer now does the same with fewer rules. | [early-fetch](early-fetch.md) | d3ebd23 |
 
@@ -100,6 +103,7 @@ Entries name releases by commit or by order:
 | Waiting for NBD requests in a blocking read, or by raw system calls | They took more processor time than `poll`, or gained nothing. | [nbd-server](nbd-server.md) | 6e4ba27 |
 | Shared threads, each with its own epoll set | Fewer ordinary threads gained as much. The idea came back as [worker-pool](worker-pool.md). | [dense-hosts](dense-hosts.md) | 256f177 |
 | A dense node starts with four threads, or has one for each core | The first never grew on contended cores, and the second had far more threads than could run. | [dense-hosts](dense-hosts.md) | 00cab64, eb01822 |
+| Further designs for dense hosts, less memory and a cheaper attach | None gained enough for its cost. | [dense-hosts](dense-hosts.md) | 3d48d7a |
 | More workers, or several pools of them | They gained nothing. | [worker-pool](worker-pool.md) | d2498ad |
 | Polling an NBD socket | Keeping processors awake saves more wake-ups, for less processor time. | [awake](awake.md) | e8a0ccb |
 | Polling a guest's vhost-user rings | It helps only where processors cannot be kept awake, at six times the processor time. | [vhost-user](vhost-user.md) | 2633c67 |
