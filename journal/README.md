@@ -24,6 +24,7 @@ Entries name releases by commit or by order:
 |---|---|---|
 | [routing](routing.md) | A piece's hash picks a delegate in each rack and one root, and every read takes that route. | The routes do, on [slots](slots.md). [scheduler](scheduler.md) replaced its rules for slow peers. |
 | [slots](slots.md) | Each rack deals 1,024 slots among its hosts by weight, so a join moves little. | Yes. |
+| [uneven-targets](uneven-targets.md) | Every target for uneven farms beside its latest runs, with floors for the two that are missed. Two other ways to split a row lost (cf106e4, 68de8b3). | Yes. |
 | [measured-speed](measured-speed.md) | A host measures its link with a short burst, and a slow one gets no share. | Yes. |
 | [sites](sites.md) | Each site has its own grid and prefers its own origins. | Yes. |
 | [empty-hosts](empty-hosts.md) | In a warm farm, an empty host takes its share only after its first storm. | Yes. |
@@ -32,6 +33,7 @@ Entries name releases by commit or by order:
 | [starvation](starvation.md) | A node's patience follows one signal, the kernel's count of its wait for a processor. | Yes. [reservation](reservation.md) replaced its budget, and [late-reads](late-reads.md) bounds its allowance. |
 | [reservation](reservation.md) | Each guest has a reserved rate beside one window, only pieces clear a suspect, and a host that is far slower than its neighbours is gone round. | Yes. It replaces the rooms of [overload](overload.md) and the budget of [starvation](starvation.md). |
 | [late-reads](late-reads.md) | Fresh answers bound the allowance for starvation, reservations let a queue drain, and a copy between origins yields to guests. | Yes. |
+| [busy-full-links](busy-full-links.md) | While reads wait on a host, its allowance for starvation no longer hides that its link is full. | Yes. |
 | [origin-pacing](origin-pacing.md) | An origin goes on pacing its network card, which halves the worst read of 240 hosts. | Yes. |
 | [gathering](gathering.md) | Requests to an origin gather while its link has a queue, and packs are not read ahead. | Yes. |
 | [inlets](inlets.md) | Letting only 40 hosts ask the origins, reading cached pieces unannounced, and the floors of a cold storm. | Inlets and the unannounced reads were taken out again. The floors stand. |
@@ -70,6 +72,7 @@ Entries name releases by commit or by order:
 | [slow-start](slow-start.md) | Steering starts with 8 pieces wherever a guest enters the plan, so stray reads do not crowd out the hot set. | Yes. |
 | [live-profiles](live-profiles.md) | Hosts learn from guests that are still booting. It also has a cold host's floor, and what did not lower its cost. | Yes, though it saves bytes and hardly any time. |
 | [batches](batches.md) | Bulk travels in batches. It also has the collectors of neighbouring pieces, which lost, and a cold host's floor. | Yes, though no gain in time was shown. |
+| [regions](regions.md) | The cold storms' targets and floors, and three designs that cut the messages of a storm with no plan (77deca9, 0f781f8, 107e198). | The designs were taken out. The floors stand. |
 | [placement](placement.md) | Every rack holds one copy of a release, shared among its hosts. | As a first step. [filling-hosts](filling-hosts.md) overturned stopping there. |
 | [early-fetch](early-fetch.md) | Hosts fetch a release while it is being published. | The idea does. [filling-hosts](filling-hosts.md) replaced the mechanism. |
 | [filling-hosts](filling-hosts.md) | One placer fills hosts with whole images, and the origins tell it when to wait. | Yes. [earning-placement](earning-placement.md) says which images. |

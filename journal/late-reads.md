@@ -21,7 +21,7 @@ The worst read in seconds, with each farm on two quiet cores. "Now" includes run
 | X29 | 2.23 | 3.53 | 2.84 | 3.15, 4.12 |
 
 An issue was closed if 0.4.0 showed it on the quiet cores and this design never did. The crowded runs of 4.50 and 3.06 s made only 62% and 77% of the usual number of reads, so they are put down to
-[X27](bugs/X27-starved-hosts-read-late.md). No control ran beside them, or beside the one of 2.23 s. **N209 and X29 are still worse than in 0.4.0 on two cores.**
+[X27](bugs/X27-starved-hosts-read-late.md). No control ran beside them, or beside the one of 2.23 s. **N209 and X29 were still worse than in 0.4.0 on two cores,** until [busy hosts saw their full links](busy-full-links.md).
 
 ## The causes
 

@@ -53,7 +53,7 @@ A route is now a few lookups in tables, where it took a logarithm for each pod. 
 
 - **A split places one more copy.** A rack that grows from 64 hosts to 65 becomes two rows, and moves about 102% of the image. Two rows need 100%
   more than one, but the newcomer's own share is only 3%. Splitting a growing fraction of the slots would spread that copy over the joins from 32 to 64
-  hosts, at an estimated 7 to 8% each. That is the same bytes in all, and rows would overlap, so it was not built. Instead the limit rose from 48 to 64, above
+  hosts, at an estimated 7 to 8% each. That is the same bytes in all, and rows would overlap, so it was not built then. It [was later, and lost](uneven-targets.md#a-join-that-splits-a-row). Instead the limit rose from 48 to 64, above
   most real racks, and a large rack splits one row at a time. A small rack that reaches four hosts likewise gets its own copy.
 - **Most roots now ask both origins.** With ranges, most asked one, which helped [gathering](gathering.md). At 20 hosts no cost shows, and it was not measured on
   hundreds of machines. Choosing the origin by slot would restore part of that, but made a starved simulated farm take 1.11 copies from the origins, over its test's limit of 1.1.

@@ -63,4 +63,4 @@ Unchanged: the worst read took 1.86 to 2.25 s in five runs, and 2.03 to 2.10 s i
 
 ## Traced again
 
-Still open. [Tracing the late reads](../late-reads.md) has the latest runs and the designs that were tried.
+Still open. [Tracing the late reads](../late-reads.md) has the designs that were tried, and [a later entry](../busy-full-links.md) has more, and the latest runs.

@@ -58,4 +58,4 @@ A host that has relapsed often may be passed over for up to 10 s after it has re
 
 ## Traced again
 
-Still open. [Tracing the late reads](../late-reads.md) has the latest runs and the designs that were tried.
+Still open. [Tracing the late reads](../late-reads.md) has the designs that were tried, and [a later entry](../busy-full-links.md) has more, and the latest runs.
