@@ -75,6 +75,7 @@ Real nodes did worse than that, on 8 cores. The figures are MiB on a host.
 | `warm` on 8 cores, one run each, with that day's other changes: peak; slowest boot | 2,885; 4.78 | 1,261; 4.41 | |
 
 The first run still pays 5.7 CPU-s a host for its memory, where bd3661c paid 10. A host that charges twice as much for a page would break the first aim.
+Ten later runs of the shorter `same` [missed it](dense-hosts.md#the-targets), at 1.98.
 
 **The floor of the peak** is 370 MB of lingering pieces, about 100 of program and heap, and what one guest has read and the other has not. For the worst pair that is about 600,
 which makes 1,070. Less is possible only by decoding twice.
