@@ -48,7 +48,7 @@ Entries name releases by commit or by order:
 | A design that lost | Why | Entry | Commit |
 |---|---|---|---|
 | Reads that skip their route, and go straight to an origin or to any holder | With no plan, a simulated boot took 9.3 to 10.5 s against 8.2. | [routing](routing.md) | 86c594b |
-| Never splitting a rack, or splitting it a few slots at a time | They were tried to make a join move less. A row still splits at once. | [slots](slots.md) | cf106e4, 68de8b3 |
+| Never splitting a rack, or splitting it a few slots at a time | They were tried to make a join move less. A row still splits at once. | [uneven-targets](uneven-targets.md) | cf106e4, 68de8b3 |
 | Guessing a link's speed from the host's own traffic | That measures demand, so the hosts that boot first look fast. | [measured-speed](measured-speed.md) | 89b05cf |
 | Sending a guest's read past an empty delegate | Giving empty hosts no share was faster. | [empty-hosts](empty-hosts.md) | ba47ad3 |
 | A window for each lane of prefetch | Boots were no faster, in runs that varied widely. | [scheduler](scheduler.md) | ea1dc02 |
@@ -84,7 +84,7 @@ Entries name releases by commit or by order:
 |---|---|---|---|
 | Other windows and gains for steering | They lost in a model of a storm. | [steering](steering.md) | a78991f |
 | One host of a rack collects a run of neighbouring pieces | It saved 4% of a host's processor time, and the median boot was 5% slower. | [batches](batches.md) | d2bc689 |
-| Whole regions, an earlier hot set and batched speculation for guests with no plan | Together they gained about 3%, and took 15% more from the origins. | The message of 8927d0b | 77deca9, 0f781f8, 107e198 |
+| Whole regions, an earlier hot set and batched speculation for guests with no plan | Together they gained about 3%, and took 15% more from the origins. | [regions](regions.md) | 77deca9, 0f781f8, 107e198 |
 | One copy of a release for the whole farm | An unforeseen read has to leave the rack. | [placement](placement.md) | 5b5f26a |
 | A fetcher of its own for uploads, with a rate limit | It was released in 0.2.0. The placer now does the same with fewer rules. | [early-fetch](early-fetch.md) | d3ebd23 |
 
@@ -107,6 +107,7 @@ Entries name releases by commit or by order:
 | Shared threads, each with its own epoll set | Fewer ordinary threads gained as much. The idea came back as [worker-pool](worker-pool.md). | [dense-hosts](dense-hosts.md) | 256f177 |
 | A dense node starts with four threads, or has one for each core | The first never grew on contended cores, and the second had far more threads than could run. | [dense-hosts](dense-hosts.md) | 00cab64, eb01822 |
 | Further designs for dense hosts, less memory and a cheaper attach | None gained enough for its cost. | [dense-hosts](dense-hosts.md) | 3d48d7a |
+| Reusing the memory of pieces that only one guest reads | It saved a fifth of the memory, but boots were no faster. | [dense-hosts](dense-hosts.md) | 191f4cc |
 | More workers, or several pools of them | They gained nothing. | [worker-pool](worker-pool.md) | d2498ad |
 | Polling an NBD socket | Keeping processors awake saves more wake-ups, for less processor time. | [awake](awake.md) | e8a0ccb |
 | Polling a guest's vhost-user rings | It helps only where processors cannot be kept awake, at six times the processor time. | [vhost-user](vhost-user.md) | 2633c67 |

@@ -13,12 +13,13 @@ changelog's order. Meanwhile three QEMU processes write and read through their b
 stands on a removed image, on a host whose cache holds 4 MiB. After each step, both hosts start a new VM by name and by tag. Every
 read, and the final content of the two disks that stay, is compared with the same requests on a plain file.
 
-Both runs shared 16 cores with other work, at a load average of 70 or more.
+All runs shared 16 cores with other work, at a load average of 70 or more.
 
 | Build | Seconds | Writes | Reads | I/O errors, wrong reads or failed starts |
 |---|---|---|---|---|
 | 61b59f51 | 1,690 | 5,053 | 10,106 | None |
 | 4c0d1488, with the new version | 1,233 | 4,368 | 8,736 | None |
+| 696ba512 | Stopped for lack of time in its last step, which adds a host | 4,523 | 9,046 | None |
 
 I expected the script to be out of date after the move to [one log](one-log.md), but it passed as it was. The first run took up to
 250 s for one host, and I suspected that `attach` was waiting for the origin of the other release. So the second run timed each
