@@ -218,9 +218,11 @@ func cutFromMembers(m *machine, hold func()) error {
 	return onLink(func(g rig.Group) error { return errors.Join(g.CutTo(others), others.CutTo(g)) })(m, hold)
 }
 
-// outlastSeat holds a fault for longer than a silent member keeps its vote.
+// outlastSeat holds a fault for longer than a silent member keeps its vote. As after a restart, the fault lasts until the vote is back.
 func outlastSeat(s strike) strike {
-	return func(m *machine, hold func()) error { return s(m, func() { hold(); time.Sleep(4 * time.Second) }) }
+	return func(m *machine, hold func()) error {
+		return errors.Join(s(m, func() { hold(); time.Sleep(4 * time.Second) }), m.awaitVote())
+	}
 }
 
 func restart(stop func(rig.Group) error) strike {

@@ -46,3 +46,12 @@ func (m *machine) awaitServing() error {
 	m.noteServing(m.farm.now())
 	return nil
 }
+
+// awaitVote waits until every member's saved log gives this one a vote.
+func (m *machine) awaitVote() error {
+	denies := func(holder *machine) bool { _, votes := holder.loggedRun(m); return !votes }
+	if !closely().Holds(func() bool { return !slices.ContainsFunc(m.farm.members(), denies) }) {
+		return fmt.Errorf("%s did not get its vote back", m.Name)
+	}
+	return nil
+}

@@ -48,6 +48,7 @@ const (
 	notFound   = "not found"
 	wasRemoved = "a removed name is never reused"
 	taken      = "already names other bytes"
+	differs    = "and this input gives another" // how a publish says taken if no origin within reach has the image's index
 	tagged     = "move or delete the tag first"
 	overtaken  = "has been removed before it was safe"
 	damaged    = "swarmboot verify"
@@ -60,7 +61,7 @@ func (c Command) String() string {
 }
 
 func (c Command) says(refusal string) bool {
-	return c.Exit == exitRefused && strings.Contains(c.Error, refusal)
+	return c.Exit == exitRefused && (strings.Contains(c.Error, refusal) || refusal == taken && strings.Contains(c.Error, differs))
 }
 
 func (c Command) binds() bool     { return c.Verb == "publish" || c.Verb == "commit" }

@@ -89,6 +89,8 @@ func TestNamesAndTagsAreLinearizable(t *testing.T) {
 		{"a killed publish that wins its name", "", inTurn(publish("d", "D").killed(), publish("d", "E").failing(1, taken), publish("d", "D"))},
 		{"a name that is taken by nobody", FixedNames, inTurn(publish("d", "E").failing(1, taken))},
 		{"a name that is taken by its own bytes", FixedNames, inTurn(publish("a", "A").failing(1, taken))},
+		{"other bytes that give another digest", "", inTurn(publish("a", "E").failing(1, differs))},
+		{"the same bytes that give another digest", FixedNames, inTurn(publish("a", "A").failing(1, differs))},
 		{"a failed publish that is made", FixedNames, inTurn(publish("d", "D").interrupted(), find("d").with(unsure))},
 		{"a killed rm that is made late", "", inTurn(remove("b").killed(), find("b"), find("b").failing(1, wasRemoved))},
 		{"a killed rm that is undone", FixedNames, inTurn(remove("b").killed(), find("b").failing(1, wasRemoved), find("b"))},
