@@ -103,10 +103,36 @@ report, that host is drained. This is from reading the code.
 But rc28 is published with `--early`, at about the time of the fault, and the origin's death ends such an upload with the name bound and pieces unsent. `verify` is then right to fail. The run kept no
 timeline, so this is inferred. The image was whole seven seconds later, and a staged early publish that is killed gives the same message.
 
-The checker now excuses a `verify` only if every image that it names had an early publish, and was not yet known to be safe. The staged scene requires that `verify` fails there.
+The checker now excuses a `verify` only if every image that it names had an early publish, and was not yet known to be safe. That would have hidden a neglected repair of such an image.
+So the rig now also looks at the other origin, and `verify` is excused only for pieces which that one lacked too. `TestVerifyDuringAnEarlyUpload` shows both outcomes.
 
 ## A receipt that the journal did not know
 
 `TestNamesAndTagsHoldUnderMembersFaults` failed with seed 535904769 in the rig itself: a power loss could not replay the origin's opening of a pack's receipt, which the model of its disk lacked.
 The origin had just been stopped so that the test could search its store. That search used an ordinary `Store`, which writes receipts, past the journal. It now cannot.
-The cause was found by reading, and the failure was not reproduced.
+The cause was found by reading. `TestASearchOfADamagedStoreKeepsItsJournalSound` later reproduced it 3 times of 3 without the fix, and passed 20 of 20 with it.
+
+## The fourth search: two cores, and a soak
+
+At 61b59f51 all 84 packages passed on two cores, once each, dealt over four pairs of cores. Their times add up to 56 minutes, and each may take 30. The slowest were
+`test/history` (16:22), `test/e2e` (14:04), `test/known` (8:26), `test/faults` (5:34) and `internal/node` (2:14).
+
+The history check then ran for 65 minutes, mostly as two runs at once on eight cores. The whole lane ran 5 times, and only `TestNamesAndTagsHoldUnderMembersFaults` failed.
+With its runs alone, that test failed 4 times in about 50. In each the product's answer was right.
+
+| Runs | Cause | Fix |
+|---|---|---|
+| 2, one with seed 291812362 | A second publish of the same bytes made an image safe, which moved the first one's tag. An operator moved it on, and the first publish then said that it pointed elsewhere. The checker took that for no move at all | It allows a move while the image is unsafe, if another replaces it before the publish ends. A staged scene and the three saved records failed before, and pass now |
+| 1 | The witness had lost its vote in a long cut, and an origin failed 0.5 s after the cut had healed. The vote was not back, so two members were out where the record had one. The leader logged the seats | A long cut or pause now lasts until the vote is back, as a restart always did. Not staged. A vote that is lost just after the fault has healed would still go unrecorded |
+| 1 | A publish of other bytes was refused a name whose index it could not read. That refusal has other words, which the checker did not know | It is judged as a taken name, so it is still wrong for the same bytes |
+
+Three causes in 50 runs, two of them seen once, suggest that more remain.
+
+### Thin margins
+
+| Test | Finding | Change |
+|---|---|---|
+| N1105's script | On quiet cores its worst read took 1.55 to 1.62 s, and 1.65 to 1.82 with the bug put back, in four runs each. Three at once on two cores took 1.64 to 2.32, and 2.0 or more in 7 of 12. Its links have 2% to spare, and idle when an origin waits for a processor. The uplink's limit then overshoots and packets are dropped, but never doubling it was worse: 2.1 to 4.1 s beside 1.6 to 3.0 | It moved to `timed`. `TestTheVLANsOfOneCardAreServedInTurn` fails with the bug, and has no clock. CI no longer holds real processes to 2 s at 4.3 MB/s a guest |
+| `TestWarming` | Placement brings the warm host all 12.6 MB that the release adds, and the boot needed 47.1. So the quarter held only while the cold host wasted 3.5 MB | The boot needs 61.6 MB, and what is fetched ahead has a bound of its own |
+| `TestOneOrigin/falls_silent` | 0.77 s of 2, in one run on two cores | None |
+| `TestTheRunbookRunsAsWritten` | 14.7 s in all on two cores, with 120 for each script | None |
