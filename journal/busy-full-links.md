@@ -58,7 +58,7 @@ N213's script gave 1.06 to 1.24 copies in seven runs, against 1.02 to 1.20 in th
 | N863's copies, in turn on two crowded cores | 1.64, 1.42 | 1.33, 1.40 |
 | Side by side, at a load average near 380 | 2.79 | 1.89 |
 | On two quiet cores | 1.72 | 1.43, in earlier work |
-| N1104's worst read, in turn on two crowded cores | 2.19 s | 1.98 s |
+| N1104's worst read, in turn on two crowded cores | 2.19 s, and a run whose set-up failed | 1.98 and 1.90 s |
 | On two quiet cores | 3.20 s | 1.91 to 2.43 s, in earlier work |
 
 The change was kept, since N209 and X29 are farms that keep the sizing rule, and their gain was far larger than their spread.

@@ -18,7 +18,7 @@ Times are the slowest boot in seconds, in three runs on 32 cores that alternated
 | `warm` no slower | 6.1, 6.2, 6.5 at 18e1eb9d | 6.4, 6.5, 6.7 | 0.96 | |
 | At most 5 of the 15 known issues about late reads | [N209, N863, N1104, X27 and X32](late-reads.md#what-stays-open) | | 5 | |
 
-X29, X30 and X31 were not counted among the 15, and are open too. The scheduler has 180 rules, where it had 182. At 8927d0be, `TestOneOrigin/falls_silent` passed 20 times of 20 on two cores.
+X29, X30 and X31 were not counted among the 15, and are open too. The scheduler has 181 rules, where it had 182. At 8927d0be, `TestOneOrigin/falls_silent` passed 20 times of 20 on two cores.
 
 ## A join that splits a row
 
