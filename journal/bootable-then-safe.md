@@ -111,3 +111,54 @@ No design moved the whole wait by more than the runs differ, so none was kept. T
 When early, it is that boot and the [0.95 s that the digest takes](reading-the-change.md#whole-readings), or 0.57. On 40 hosts, the aim of 0.65 leaves only 0.35 s beside the boots.
 
 These boots leave processors free, so the rereading has little reason to yield. Safe then comes at 0.89 of bd3661c's publish, and at 1.11 when early. It is half as late again only where guests fill the origins' processors.
+
+## Every aim beside its floor
+
+Times are in seconds, ratios are of medians, and every run is listed. A floor is made of parts that were each timed alone on the same kind of machine: `bench/link.sh` sends the new pieces' bytes
+by plain TCP over the same shaped link, and `bench/hashing` only reads and hashes the file and compresses its new part. The boot in a floor is the row's own warm boot, or the median of `landing`'s slowest boots.
+
+| Case, and its aim | Latest runs | Ratio | Measured floor | Designs tried |
+|---|---|---|---|---|
+| A next release of 8 GB on disk: whole wait over a warm boot, 1.5 | 7.16, 7.02, 7.76, in turn with bd3661c's 11.94, 11.43, 10.45, whose boots took 5.13, 4.97, 4.93 (1dab382, 8 cores) | 1.44: met | | |
+| A 4% overlay: the same, 1.25 | At 8 GB, bootable after 1.69, 1.71, 1.73, each run with its own warm boot of about 3.7 (674b3e4f, 8 cores). At 4 GB it was 1.26, 1.18, 1.26, and bd3661c had 1.48, 1.44 | **1.46, 1.45, 1.48: missed** | The link takes 1.17 for 140 MB, so **1.32**. Hashing and compressing take 0.25, 0.25, 0.25 | [Level 9](reading-the-change.md#results) (4b7ed0cc); `--early` (bad926a), with 1.35, 1.47, 1.41; more room (37421c5e); reused memory (8039bd0e) |
+| That change on ten times the image: time to bootable, 1.5 | 0.65, 0.68, 0.72 at 20 GB, just after 0.52, 0.46, 0.51 at 2 GB, and not in turns | 1.33: met | | |
+| Origins' disks four times slower: time to bootable, 1.1 | 1.99, 2.35, 1.86, against 2.22, 2.04, 2.17 | 0.92: met | | |
+| Time to safe over bd3661c's publish, 1.0 | In `landing`, 4.08, 3.93, 4.11, in turn with 4.28, 3.92, 3.93. At 8 GB on disk, 5.25, 5.05, 6.00, in turn with 6.80, 6.45, 5.51 | **1.04: missed,** within the runs' range. 0.81 on disk: met | The link takes 3.16, 3.16, 3.16 for 189 MB, so **0.80** | Rereading from bootable on (7631723), or from the first finds (74390ad); no fetching during the upload (1ea16dde) |
+| The same with `--early` | 8.22, 7.70, 8.62 | **2.09: missed** | The same. The bulk and the rereading yield to guests on purpose | [One batch under way](early-publish.md#how-the-bulk-yields) (bad926a); pauses (7631723); each piece sent once (fb68ac39) |
+| `landing`, whole wait, 0.75 | 10.52, 10.12, 10.36, in turn with 11.55, 11.41, 10.89 (8d348572, 40 hosts, 32 cores) | **0.91: missed** | The link's 3.16 and a boot of 6.62, so **0.86** | Level 9 (4b7ed0cc); no fetching during the upload (1ea16dde); no relay (3f5dd374); an earlier plan (ecf1bf5a) |
+| The same with `--early`, 0.65 | 9.24, 8.50, 8.38, in the same turns | **0.74: missed** | Hashing and compressing take 0.30, 0.22, 0.20. With that boot, **0.60** | Holding the bulk back (41e52ff); level 1 (4b7ed0cc with that level); no fetching (1ea16dde); quicker resends (b9da9366) |
+| `fresh` with `--early`, 0.55 | 19.5, 19.6, 20.0, against 39.0, 39.2, 39.3, each sorted (eb01822, 40 hosts, 32 cores). Later, on 10 hosts and 8 cores: 26.5, 25.0, 22.8, in turn with 43.9, 41.4, 41.0 (8d348572) | 0.50: met. **0.60 on the small farm,** which had 0.52 at 1dab382 | Not measured | [Three ways for the bulk to yield](early-publish.md#how-the-bulk-yields) (bad926a, 7631723); each piece sent once (fb68ac39) |
+| Origins' rate from a cold store, 1.4 | With 0.6 of the image asked for, 1,274, 1,082, 1,122 MB/s, in turn with 918, 719, 719. With 0.3, 1,091, 1,096, 1,205 and 902, 646, 808 (c55d72b9, 8 cores) | 1.56: met. **1.36: missed** | fio read 1,883, 1,298, 1,408 MB/s from the same packs. With alignment that allows **1.50** at 0.3 | [Whole extents](cold-store.md) (055f294); a longer queue (60215d89); two threads (b3260b89); huge pages (c55d72b9) |
+
+So the aims for the overlay and for `landing` are below their floors, as long as bootable means that the origins have the new pieces. **The aim for `--early` is not.** That publish is bootable after 1.47, 1.58 and 1.52 s,
+of which hashing explains 0.22, and its boots take 0.3 s longer. On 10 hosts and 8 cores, 0.4 to 1.0 s passed between the last find and the binding, where an idle farm takes 0.05.
+The guess was lost packets, but the origin that was watched had no drop and no timeout. More likely each round trip of the log waits in the queues that the bulk and the hosts' fetching keep full.
+
+`fresh` has not been run on 40 hosts since origins began to keep what they pull. On the small farm, early boots took 17.0 to 19.3 s where they had taken 14.4 to 14.9, and bd3661c's took 16.5 to 19.6
+where they had taken 14.1 to 15.6. So the machine was slower that day, but no run shows that this is the whole cause.
+
+[A 30 GB file that is not in the page cache](reading-the-change.md#whole-readings) was bootable after 12.1 and 10.7 s, and one direct `dd` of it took 13.9. [Each other kind of source](source-times.md) is timed beside its tool.
+
+### What the publisher's processors do
+
+These are CPU-s from one profile each, for 8 GB of which 0.4 GB is new.
+
+| | A raw file | An overlay, with `--base` |
+|---|---|---|
+| Compressing | 2.2 | 2.4 |
+| BLAKE3 and XXH3 | 2.2 | About 0.1 |
+| Copying from the page cache | 0.6 | 0.2 |
+| Fetching and decoding the base's pieces at the edges of changes | | 0.7 |
+| SHA-256, TLS and the rest | 0.7 | 0.9 |
+| In all | 5.7 | 4.3 |
+
+`bench/hashing` took 0.60, 0.59 and 0.58 s of 8 cores for the raw file, or 4.7 CPU-s, and 0.29, 0.27 and 0.28 s without compressing. So an overlay costs most of what a raw file does
+because both compress the same new bytes. A piece is named by its stored bytes, so a quicker level would change digests, and compressing cannot wait until after bootable.
+
+| Change | Measured by itself, in turns on 8 cores | Outcome |
+|---|---|---|
+| Reuse an overlay's memory (8039bd0e). Each fetched piece of the base held 256 KiB, and up to 2,048 were kept | 4.40, 4.82, 4.49 CPU-s, against 4.55, 4.95, 5.00 | Kept, though the gain is within the runs' range |
+| Choose the parent during the origins' check, and compile the plan during the binding (ecf1bf5a) | From the last piece to a waiting `attach`'s return, at 8 GB: 0.165, 0.141, 0.145 s, against 0.210, 0.189, 0.175 | Kept |
+
+One idea is untried. On VMs whose new memory is dear, a file that has left the page cache costs [36 to 65 s of system time](whole-wait.md#200-hosts-and-3346-guests) at 24 GB.
+Direct reads of the ranges that are not cached might save that, although [dropping pages behind the reading](source-times.md#a-raw-file-that-is-not-in-the-page-cache) was slower.

@@ -27,6 +27,30 @@ A sitting in which the machine's disk stalled is left out of the table: one publ
 These boots are bound by processors, so taking the origins out of them shows no gain, and `fresh` is 1 to 2 s longer in all. Root shares stay because they take three quarters
 of the origins' bytes out of the storm, and origins were the limit on 400 machines. That gain in time has only been simulated.
 
+## Bursts stalled the relay
+
+On 40 hosts, `fresh` still took 41.4 s against bd3661c's 39.2. A log of the publisher's requests showed two causes.
+
+The first 1.2 s went to origins that had just started and were waiting for their hosts. Only the binding needs that wait, so the upload now runs during it (95d5f4a0).
+
+The rest was in the upload. The arithmetic above holds on average, but every root asked for its part of a leaf at the same moment. The likely effect is that each burst filled the origins' outward links,
+and the stalled relay then left their inward links idle. These are the seconds until a first image of 1 GB was bootable, with the same links, on 8 cores. The builds took turns.
+
+| Design | 20 hosts | 40 hosts |
+|---|---|---|
+| bd3661c | 7.32, 7.28, 7.19 | 7.26, 7.23, 7.23 |
+| Roots ask at once | 8.69, 8.49, 8.79 | 9.06, 8.25, 8.45 |
+| No root shares (a trial) | 7.53 | 7.32 |
+| No relay (3f5dd374), which doubles the upload wherever the publisher's link is the limit | 7.41 | 7.66 |
+| TCP resends after 50 ms (b9da9366) | 7.93, 7.99, 8.64 | |
+| One idle piece in flight on each lane (a trial), which would slow all placement | 7.55, 7.60, 8.03 | 8.02 |
+| **Roots spread a leaf's requests over 0.5 s** (cd2addc3) | | 7.51, 7.53, 7.75 |
+
+So the upload is 4% longer than bd3661c's, where it was 17%. The cost is that the last half second's shares have not arrived when the storm begins.
+
+With both changes, `fresh` on 10 hosts was bootable after 25.3, 25.5 and 24.9 s, in turn with bd3661c's 24.4, 24.6 and 24.5. One run before them had 27.8.
+The whole wait was 40.0, 43.9 and 40.6 s against 43.9, 41.4 and 41.0, which is level.
+
 ## The hot set first
 
 New pieces beside what guests have read were idle work, in one queue with the rest of the changes. They are now bulk work, as are the leaves that name them, and no idle work starts
