@@ -136,3 +136,17 @@ Three causes in 50 runs, two of them seen once, suggest that more remain.
 | `TestWarming` | Placement brings the warm host all 12.6 MB that the release adds, and the boot needed 47.1. So the quarter held only while the cold host wasted 3.5 MB | The boot needs 61.6 MB, and what is fetched ahead has a bound of its own |
 | `TestOneOrigin/falls_silent` | 0.77 s of 2, in one run on two cores | None |
 | `TestTheRunbookRunsAsWritten` | 14.7 s in all on two cores, with 120 for each script | None |
+
+### A soak on overloaded cores
+
+Up to four runs of the history test and two of the origin's, those under the race detector, shared eight cores. The machine's load was about 200. None of these failures is mended.
+
+| Test | Failed | What is known |
+|---|---|---|
+| `TestNamesAndTagsHoldUnderMembersFaults` | 5 of 24 | With seed 150950310, `tag` exited 75 while only one origin was out, for the fault "old disk". `Quorum.checkMembers` called that origin no member. A majority was sound, so the product owed an answer. No loss or wrong answer was found |
+| `TestOriginsPullEveryPieceFromAnEarlyPublisher` | 1 of 13 | A probe of the disk took over 10 s, so the publisher went on without that origin. Such runs took about 120 s |
+| `TestAPulledPieceIsNotSentAgain` | 3 of 16 | An origin reset a stream, and the pulls failed. Inferred: the test holds the disks, and on slow cores a request outlasts the origin's 20 s |
+| `TestTheCheckFailsWhileAHostLacksAnOrigin` | 1 of 15 | |
+| `TestAnOriginOnASnapshotFromItsLoneDaysWaitsForCallsAndThenOwnsUp` | 0 of 14 | |
+
+The window in `outlastSeat` is still open.
