@@ -143,10 +143,10 @@ Up to four runs of the history test and two of the origin's, those under the rac
 
 | Test | Failed | What is known |
 |---|---|---|
-| `TestNamesAndTagsHoldUnderMembersFaults` | 5 of 24 | With seed 150950310, `tag` exited 75 while only one origin was out, for the fault "old disk". `Quorum.checkMembers` called that origin no member. A majority was sound, so the product owed an answer. No loss or wrong answer was found |
+| `TestNamesAndTagsHoldUnderMembersFaults` | 5 of 24 | Twice (once with seed 150950310), `tag` or `untag` exited 75 while only one origin was out, for the fault "old disk". `Quorum.checkMembers` called that origin no member. A majority was sound, so the product owed an answer. In three more runs a `publish --min-origins 1` exited 75 where it owed an answer: once on a reset connection, and twice for want of a majority. Those are unexplained |
 | `TestOriginsPullEveryPieceFromAnEarlyPublisher` | 1 of 13 | A probe of the disk took over 10 s, so the publisher went on without that origin. Such runs took about 120 s |
-| `TestAPulledPieceIsNotSentAgain` | 3 of 16 | An origin reset a stream, and the pulls failed. Inferred: the test holds the disks, and on slow cores a request outlasts the origin's 20 s |
-| `TestTheCheckFailsWhileAHostLacksAnOrigin` | 1 of 15 | |
+| `TestAPulledPieceIsNotSentAgain` | 3 of 16 | In two, an origin reset a stream, and the pulls failed. Inferred: the test holds the disks, and on slow cores a request outlasts the origin's 20 s |
+| `TestTheCheckFailsWhileAHostLacksAnOrigin` | 1 of 15 | Not examined |
 | `TestAnOriginOnASnapshotFromItsLoneDaysWaitsForCallsAndThenOwnsUp` | 0 of 14 | |
 
-The window in `outlastSeat` is still open.
+One batch of the origin's tests also ran out of its five minutes. The window in `outlastSeat` is still open.
