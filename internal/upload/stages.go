@@ -134,7 +134,8 @@ func (e unsafeError) Unwrap() []error { return []error{originapi.ErrUnknown, e.c
 
 func (e unsafeError) Error() string {
 	if errors.Is(e.cause, store.ErrRemoved) {
-		return e.name + " was bootable, but has been removed before it was safe, so no tag has moved"
+		// Another publish of the same image may have made it safe, and moved its tags, before the removal.
+		return e.name + " was bootable, but has been removed before this publish could finish"
 	}
 	return fmt.Sprintf("%s has its name but is not known to be safe, and the same command finishes publishing it: %v", e.name, e.cause)
 }

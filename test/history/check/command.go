@@ -50,7 +50,7 @@ const (
 	taken      = "already names other bytes"
 	differs    = "and this input gives another" // how a publish says taken if no origin within reach has the image's index
 	tagged     = "move or delete the tag first"
-	overtaken  = "has been removed before it was safe"
+	overtaken  = "has been removed before this publish could finish"
 	damaged    = "swarmboot verify"
 	unsupplied = "no origin supplied the missing pieces"
 )
