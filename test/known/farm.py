@@ -64,15 +64,15 @@ def boot(name, data, places, vm="vm", n=4096):  # returns how many reads failed
     d.s.close(); sb("detach", vm, "--data", data); return bad
 def cached(i): return status(f"n{i}").get("cache", {}).get("bytes", 0) >> 20
 
-sh("ip addr add 10.77.1.1/32 dev lo; echo 1 >/proc/sys/net/ipv4/ip_forward")  # in this script's own namespace
-def ip(i): return f"10.77.0.{i + 1}"
+sh("ip addr add 10.61.1.1/32 dev lo; echo 1 >/proc/sys/net/ipv4/ip_forward")  # in this script's own namespace
+def ip(i): return f"10.61.0.{i + 1}"
 MTU = 1500  # of the machines' links
 def machine(i):
     p = sp.Popen(["unshare", "-n", "sleep", "600"]); procs.append(p)
     until(lambda: os.readlink(f"/proc/{p.pid}/ns/net") != os.readlink("/proc/self/ns/net"))
     ns, mac, gw = f"nsenter --net=/proc/{p.pid}/ns/net", f"02:00:00:00:00:{i:02x}", "02:00:00:00:ff:ff"
     sh(f"""set -e; ip link add name p{i} address {gw} mtu {MTU} type veth peer name eth0 address {mac} mtu {MTU} netns {p.pid}; ip link set dev p{i} addrgenmode none up
-    ip neigh add {ip(i)} lladdr {mac} dev p{i} nud permanent; ip route add {ip(i)} dev p{i} src 10.77.1.1
+    ip neigh add {ip(i)} lladdr {mac} dev p{i} nud permanent; ip route add {ip(i)} dev p{i} src 10.61.1.1
     {ns} sh -ec 'ip link set lo up; ip link set eth0 addrgenmode none up; ip addr add {ip(i)}/32 dev eth0
-    ip neigh add 10.77.1.1 lladdr {gw} dev eth0 nud permanent; ip route add 10.77.0.0/16 via 10.77.1.1 dev eth0 onlink'""")
+    ip neigh add 10.61.1.1 lladdr {gw} dev eth0 nud permanent; ip route add 10.61.0.0/16 via 10.61.1.1 dev eth0 onlink'""")
     return ns.split()

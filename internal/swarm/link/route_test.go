@@ -30,9 +30,9 @@ func twoCards(t *testing.T) {
 		link add fast type veth peer name slow
 		link set fast up
 		link set slow up
-		addr add 10.77.1.1/24 dev fast
+		addr add 10.61.1.1/24 dev fast
 		addr add fd01::1/64 dev fast nodad
-		route add 10.77.2.0/24 dev slow
+		route add 10.61.2.0/24 dev slow
 		route add fd02::/64 dev slow
 `)
 	if out, err := ip.CombinedOutput(); err != nil {
@@ -52,7 +52,7 @@ func (c *Client) sends() bool { return c.uplink.admits(&c.sender, piece.MaxStore
 
 func TestASlowCardHoldsNoOtherBack(t *testing.T) {
 	twoCards(t)
-	for _, ips := range [][3]string{{"10.77.1.1", "10.77.1.2", "10.77.2.2"}, {"fd01::1", "fd01::2", "fd02::2"}} {
+	for _, ips := range [][3]string{{"10.61.1.1", "10.61.1.2", "10.61.2.2"}, {"fd01::1", "fd01::2", "fd02::2"}} {
 		s := NewServer(true, coldStore{}, nil, nil)
 		first, second, other := stuckLink(s, ips[0], ips[2]), stuckLink(s, ips[0], ips[2]), stuckLink(s, ips[0], ips[1])
 		if a, b, c := first.sends(), second.sends(), other.sends(); !a || b || !c || other.uplink.card == nil {
@@ -70,9 +70,9 @@ func TestASlowCardHoldsNoOtherBack(t *testing.T) {
 func TestALinkFollowsItsRouteToAnotherCard(t *testing.T) {
 	twoCards(t)
 	s := NewServer(true, coldStore{}, nil, nil)
-	moved, stays := stuckLink(s, "10.77.1.1", "10.77.1.2"), stuckLink(s, "10.77.1.1", "10.77.1.3")
+	moved, stays := stuckLink(s, "10.61.1.1", "10.61.1.2"), stuckLink(s, "10.61.1.1", "10.61.1.3")
 	moved.sends()
-	must.Pass(t, exec.Command("ip", "route", "add", "10.77.1.2", "dev", "slow").Run())
+	must.Pass(t, exec.Command("ip", "route", "add", "10.61.1.2", "dev", "slow").Run())
 	moved.followRoute(routeLife)
 	if !stays.sends() {
 		t.Error("a piece at another card holds the link back")
@@ -87,7 +87,7 @@ func TestARouteMayDependOnAConnectionsPorts(t *testing.T) {
 		}
 	}
 	for port, card := range map[int]string{50000: "slow", 50001: "fast"} {
-		got := exitIndex(&net.TCPAddr{IP: net.ParseIP("10.77.1.1"), Port: 7400}, &net.TCPAddr{IP: net.ParseIP("10.77.1.2"), Port: port})
+		got := exitIndex(&net.TCPAddr{IP: net.ParseIP("10.61.1.1"), Port: 7400}, &net.TCPAddr{IP: net.ParseIP("10.61.1.2"), Port: port})
 		if want := must.Get(net.InterfaceByName(card)).Index; got != want {
 			t.Errorf("port %d is reached by interface %d, want %d", port, got, want)
 		}
@@ -144,12 +144,12 @@ func TestTheVLANsOfOneCardAreServedInTurn(t *testing.T) {
 	twoCards(t)
 	s := NewServer(true, coldStore{}, nil, nil)
 	var links []*Client
-	for vlan, host := range map[string]string{"red": "10.77.1.2", "blue": "10.77.1.3"} {
+	for vlan, host := range map[string]string{"red": "10.61.1.2", "blue": "10.61.1.3"} {
 		if out, err := exec.Command("ip", "link", "add", "link", "fast", "name", vlan, "up", "type", "macvlan").CombinedOutput(); err != nil {
 			t.Skipf("cannot make the interface: %v: %s", err, out)
 		}
 		must.Pass(t, exec.Command("ip", "route", "add", host, "dev", vlan).Run())
-		links = append(links, stuckLink(s, "10.77.1.1", host))
+		links = append(links, stuckLink(s, "10.61.1.1", host))
 	}
 	if links[0].route.index == links[1].route.index {
 		t.Fatal("both links leave by one interface")

@@ -11,8 +11,8 @@ def on(i, *lines): sp.run([*ns[i], "sh", "-ec", "; ".join(lines)], check=True)
 for i in 0, 1:
     if CONTROL: sh(f"tc qdisc add dev p{slow[i]} root tbf rate 2mbit burst 16k latency 500ms"); continue
     sh(f"ip link add name q{i} address {gw} type veth peer name eth1 netns {ns[i][1].split('/')[2]}; ip link set dev q{i} up; echo 0 >/proc/sys/net/ipv4/conf/q{i}/rp_filter")
-    on(i, "ip link set eth1 up", f"ip neigh add 10.77.1.1 lladdr {gw} dev eth1 nud permanent", "tc qdisc add dev eth1 root tbf rate 2mbit burst 16k latency 500ms",
-       "ip route add default via 10.77.1.1 dev eth1 onlink table 7", "ip rule add fwmark 7 table 7",
+    on(i, "ip link set eth1 up", f"ip neigh add 10.61.1.1 lladdr {gw} dev eth1 nud permanent", "tc qdisc add dev eth1 root tbf rate 2mbit burst 16k latency 500ms",
+       "ip route add default via 10.61.1.1 dev eth1 onlink table 7", "ip rule add fwmark 7 table 7",
        "nft add table ip marks", "nft 'add chain ip marks out { type route hook output priority mangle; }'",
        *(f"nft add rule ip marks out ip daddr {ip(h)} meta mark set 7" for h in slow))
 judge(*load(own_shares([Disk("rc1", "vm", f"n{i}") for i in hosts[:6]], 256), 8, rate=5e6))
