@@ -274,7 +274,8 @@ current figures. [testing/](testing) has the other testers' reports, with the le
 
 | Entry | What it records |
 |---|---|
-| [whole-wait](whole-wait.md) | Publish and storm in one run on 40 and 400 hosts, failures at the peak, and 1,000 nodes. |
+| [whole-wait](whole-wait.md) | Publish and storm in one run on 40 and 400 hosts, a fifth of the large farm, failures at the peak, and 1,000 nodes. |
+| [earlier-figures](earlier-figures.md) | What 0.2.0 to 0.4.0 measured, beside libtorrent and the first working version. |
 | [release-0.5.0](release-0.5.0.md) | The upgrade from 0.4.0 under guests, the fixtures of a killed node, and the README's steps. |
 | [size-of-the-origin](size-of-the-origin.md) | Why the origin's code grew, although the log was meant to shrink it. |
 | [a-machine-each](a-machine-each.md) | Storms of 400 hosts on 400 machines, beside 0.2.0. [inlets](inlets.md) follows from it. |

@@ -129,7 +129,7 @@ In the run with 40 hosts, the two logs that were read showed no placing or filli
 
 ## The targets, on both kinds of memory
 
-The judge with `--settle 10s`, default flags and three alternating rounds, at cb7c11e. [performance.md](../docs/performance.md#the-standard-storms) has the times. The dear rows ran on an idle VM
+The judge with `--settle 10s`, default flags and three alternating rounds, at cb7c11e. [performance.md](earlier-figures.md#the-standard-storms) has the times. The dear rows ran on an idle VM
 that hands free pages back to its host, with a build that differs only in comments. Touching 4 GiB before each round took 4.5, 3.2 and 3.7 s a GiB.
 
 | Row | Aim | Touched memory | Dear memory | efbb8a3, touched |

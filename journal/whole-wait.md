@@ -190,3 +190,28 @@ It leaves out the publish and the older guests, so it is compared with the slowe
 | Those times 0.53, fitted to the 20 hosts before the 200 ran | 24.2 | 29.1, with a median of 15.0 |
 
 The first row answers question 7 with no. The second is 8% under the one whole run, but 24% and 20% under the others, whose slowest boots were on slow machines. So the manual gives no prediction for the whole farm.
+A simulation of the whole, with full boots, was stopped unfinished after 55 minutes, at 37 GB.
+
+## 400 hosts again
+
+The build was 2fa94537. 212 machines booted from a local disk first, and the 12 slowest (9.0 to 12.0 s) were left out. The slowest of the other 200 took 8.9 s, and the median about 6.
+Each pair of runs had a new release, and a publisher of its own, which read the file just before each run. Every host was on time, and every record came back.
+
+| | Now | bd3661c |
+|---|---|---|
+| Median attach | 8.7, 7.7, 8.0 | 14.4, 12.5, 11.7 |
+| Safe | 9.3, 9.6, 8.6 | 14.0, 12.1, 11.4 |
+| The median guest has booted | 15.1, 14.5, 14.5 | 21.1, 19.1, 18.4 |
+| Slowest boot, after its attach | 10.7, 10.2, 9.0 | 10.4, 10.2, 9.4 |
+| **Whole wait** | **19.3, 18.0, 17.0** | 24.8, 22.7, 21.1 |
+| Worst read | 0.33, 0.42, 0.33 | 0.38, 0.40, 0.38 |
+
+**The target of 10 s is missed,** at 0.79 of bd3661c. The whole gain is the publish's. The origins sent under 0.5 GB while guests waited, and plain streams drew up to 666 and 481 MB/s from them, so the network's floor is about a second.
+These machines' floor is the publisher's 4.9 s and the local disk's 8.9, which is 14 s.
+
+Bootable came after 8 s, where the first farm's last two runs had 5.3 and 5.7. Those were other machines, so no run compares the builds. But since then hosts fetch an upload's hot pieces even while others are busy, and they share the origins'
+tunnels with the upload and its relay. That is the suspect. bd3661c's publish was no slower on this farm than on the first.
+
+Filling the hosts beforehand was slower again: unfinished after 70 s, against bd3661c's 34. So this build's first run may have begun before its hosts were full.
+
+The first image, the failures at the peak and the 1,000 nodes were not run again. Idle minutes between steps had used up the machines' time.

@@ -34,7 +34,7 @@ The first run on a fresh VM is always 352526e's, and is the slowest. In `same`, 
 
 ## Publishing
 
-`bench/publish.sh 8GB` on 8 cores of such a VM, at 5c401ef, in seconds. [The manual](../../docs/performance.md#publishing) has the runs to two origins.
+`bench/publish.sh 8GB` on 8 cores of such a VM, at 5c401ef, in seconds. [The manual](../earlier-figures.md#publishing) has the runs to two origins.
 
 | Into one store | 352526e | 5c401ef |
 |---|---|---|
