@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
-	"swarmboot/internal/platform/retry"
 )
 
 // Options say how an upload goes. The zero value needs every origin, is shown to no host, and has one stage.
@@ -98,20 +96,13 @@ func (u *Upload) Get(ctx context.Context, ref piece.Ref, _ piece.Need) ([]byte, 
 	return u.remaining().Piece(ctx, ref.Name)
 }
 
-// Image looks up a name or a tag. Any origin that answers has the farm's word, so one that fails is passed over.
-func (u *Upload) Image(ctx context.Context, name string) (image store.Record, err error) {
-	q := u.remaining()
-	origins := q.Origins()
-	if i := slices.Index(origins, u.meeting.Origin); i > 0 {
-		origins[0], origins[i] = origins[i], origins[0]
+// Image looks up a name or a tag.
+func (u *Upload) Image(ctx context.Context, name string) (store.Record, error) {
+	q, origin := u.remaining(), u.meeting.Origin
+	if !q.Has(origin) {
+		origin = q.Origins()[0]
 	}
-	for _, origin := range origins {
-		image, err = q.LookUp(ctx, origin, name)
-		if !retry.Worthwhile(err) {
-			break
-		}
-	}
-	return image, err
+	return q.LookUp(ctx, origin, name)
 }
 
 // ReadAhead has the origins start to reread an image that most of the upload's pieces will come from.
