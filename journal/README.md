@@ -285,6 +285,7 @@ current figures. [testing/](testing) has the other testers' reports, with the le
 | [command-times](command-times.md) | What the everyday commands take on 400 nodes. |
 | [final-check](final-check.md) | What independent checks of each release found. [commits-stay-put](commits-stay-put.md) overturned one verdict, and [third-check](third-check.md) replaced its count of descriptors. |
 | [fourth-check](fourth-check.md) | The promises held on 9c4537e, with clones at one address, relayed publishes and inlets too. |
+| [newcomer](newcomer.md) | Where a model that knew only the manual stumbled in three tasks. |
 | [manual-disagreements](manual-disagreements.md) | How 18 places where the manual contradicted itself were settled. |
 | [testing/uneven-farms](testing/uneven-farms.md) | What held for sites, speeds and upgrades, and which tests failed by chance. |
 | [testing/several-disks-and-files](testing/several-disks-and-files.md) | Eight faults of files and the libvirt hook, and what held for several disks. |
