@@ -147,3 +147,9 @@ noting reads 6%, and arming connections again 3%. The switches are in 3d48d7aa, 
 - **A second program** that only attaches, with no flags, config file, log or `net/http`, took 6.0, 4.1 and 3.1 ms, or 0.19, in the series in which `swarmboot attach` took 12.7, 12.9 and 10.6. An empty Go program took 2.9, 1.8 and 1.7.
   So a third is possible, but not for the one file that users install. Nearly half of the samples in that one are in packages' initialisers, and a sixth in `main`.
 - **Eviction by the readers still to come** was only modelled, on the mixed boots. With a shelf for each image, and age divided by those readers, 310 MiB decoded 4.33 GB a round against 4.62.
+
+## The floor on a new VM, timed
+
+On a new VM, nine runs of `same` from local disks took 11.78, 8.20, 8.01, 8.23, 8.22, 8.04, 7.66, 7.68 and 7.64 s. So the worst is 1.47 times the median with no swarm at all, against an aim of 1.5.
+
+Three more pairs at 2fa94537 gave 7.99, 8.44 and 8.21 s for the dense storm, against 10.05, 9.44 and 9.55 (0.86), with 0.59 of the CPU-s. A node's peak in `same` was 1,137, 1,145 and 1,152 MB, in turn with 1,354, 1,359 and 1,358 (0.84).

@@ -92,3 +92,8 @@ Both now use one. That does not shorten the restart. The real node's slowest att
 **7. A later second report** lost, and ab5e57cb takes it out. Hosts that were back put off their next report by 2.5 s. That saved a tenth of an origin's processor time, and no time.
 
 On 8 cores the target is still missed: 3.02, 3.99 and 4.35 s, against 3.49, 4.39 and 4.82 without steps 4 and 5, in one run each. It was not measured again on 12.
+
+## On 12 cores again
+
+At 38083cac, three runs of three restarts took 2.80, 3.57, 3.04; 2.94, 2.78, 3.10; and 2.83, 2.69, 2.94 s. In a storm they took 3.31, 3.06 and 2.94. No attach failed.
+So the median of 2.94 meets the target there, and three restarts of nine do not.

@@ -8,5 +8,5 @@ A command refuses to go on if it reaches an origin that is no member (`Quorum.ch
 from a member that has lost its disk, so it waits 3 s for it to join. With `--min-origins`, it could leave out an origin whose address the majority lists. That touches the rule
 against two farms, and was found too close to the release to be checked.
 
-The same soak's other three failures were publishes with `--min-origins 1`, whose origin failed just after they had begun. `Upload.Image` asked only the origin that had answered first.
-It now asks the others too. That cause was found by reading, and has a test. The soak was not repeated.
+The same soak's other three failures were publishes with `--min-origins 1`, whose origin failed just after they had begun. They have no script yet. From reading, `Upload.Image` asks only the origin that answered first.
+557ac937 asks the others too, but its test hung, so it was taken out again.
