@@ -74,7 +74,7 @@ func (o *Origin) join(config Config) error {
 	o.peers.listed = slices.Compact(slices.Sorted(slices.Values(slices.Concat(config.Peers, seed.Peers()))))
 	o.farm.Council, err = council.Open(council.Config{
 		Peers: o.peers.listed, FS: sharedFiles{o.disk}, Dir: config.Store, WithRoom: o.withRoom, Log: o.log,
-		Machine: machine{o.catalog, &o.farm}, Seed: func() []byte { return encoded }, Found: catalog.Found, Call: o.callCouncil,
+		Machine: machine{o.catalog, &o.farm}, Format: catalog.Format, Seed: func() []byte { return encoded }, Found: catalog.Found, Call: o.callCouncil,
 	})
 	if err == nil {
 		o.farm.run = o.farm.Status().Run
@@ -199,6 +199,9 @@ func (o *Origin) report(ctx context.Context) error {
 	defer o.farm.reporting.Release(1)
 	var commands []catalog.Command
 	status, members := o.farm.Status(), o.catalog.Summary().Members
+	if status.AllCurrent && !o.catalog.Upgraded() {
+		commands = append(commands, catalog.Command{Upgrade: catalog.Format})
+	}
 	if members[status.Self].Run != o.farm.run {
 		commands = append(commands, catalog.Command{Wake: &catalog.Waking{Addr: status.Self, Member: catalog.Member{Run: o.farm.run, Witness: o.witness}}})
 	}

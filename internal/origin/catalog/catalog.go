@@ -117,6 +117,7 @@ type Summary struct {
 	Decided  uint64            `json:"decided"` // see Command.Began
 	Seq      uint64            `json:"seq"`
 	Removals uint64            `json:"removals"`
+	Format   int               `json:"format,omitempty"`
 }
 
 // Summary describes the state as it stands.
@@ -124,7 +125,7 @@ func (c *Catalog) Summary() Summary {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	s := c.state
-	return Summary{s.Farm, maps.Clone(s.Members), s.origins(), s.History.Decided, s.Seq, s.Removals}
+	return Summary{s.Farm, maps.Clone(s.Members), s.origins(), s.History.Decided, s.Seq, s.Removals, s.Format}
 }
 
 // Farm is the farm's ID, or "" until its first change.

@@ -36,7 +36,8 @@ type Command struct {
 	ForgetMember string            `json:"forget_member,omitempty"`
 	Wake         *Waking           `json:"wake,omitempty"`
 	Hear         News              `json:"hear,omitempty"`
-	Lose         *Receipt          `json:"lose,omitempty"` // a host has shown this
+	Lose         *Receipt          `json:"lose,omitempty"`    // a host has shown this
+	Upgrade      int               `json:"upgrade,omitempty"` // the Format that every member knows
 }
 
 // Rules numbers the rules by which an entry applies. Its proposer sets them, so no later release changes what a stored entry does.
@@ -121,6 +122,8 @@ func (s *State) apply(c Command) (outcome Outcome) {
 		s.forgetMember(c.ForgetMember)
 	case c.Wake != nil:
 		s.wake(*c.Wake)
+	case c.Upgrade > s.Format:
+		s.Format = c.Upgrade
 	case c.Hear != nil:
 		s.hear(c.Hear)
 	case c.Lose != nil && s.lacks(*c.Lose):

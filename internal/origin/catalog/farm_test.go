@@ -26,7 +26,7 @@ type farm struct {
 
 func newFarm(t *testing.T) *farm {
 	f := &farm{t: t}
-	f.restartOn(must.Get(Found(nil, map[string][]byte{"": Seed{}.Encode()})))
+	f.restartOn(must.Get(Found(nil, map[string][]byte{"": Seed{Format: Format}.Encode()})))
 	return f
 }
 

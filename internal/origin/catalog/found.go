@@ -13,6 +13,7 @@ import (
 
 // Seed is what a folder with no log brings to the founding of one.
 type Seed struct {
+	Format  int            `json:"format,omitempty"` // that its member knows
 	Witness bool           `json:"witness,omitempty"`
 	Farm    FarmID         `json:"farm,omitempty"`    // that the folder has been in
 	Records []store.Record `json:"records,omitempty"` // the store's, removed ones too
@@ -51,6 +52,9 @@ func Found(previous []byte, encoded map[string][]byte) ([]byte, error) {
 				ErrOtherFarm, s.Farm, seed.Farm)
 		}
 		s.Farm = cmp.Or(s.Farm, seed.Farm)
+	}
+	if previous == nil && !slices.ContainsFunc(seeds, func(seed Seed) bool { return seed.Format < Format }) {
+		s.Format = Format
 	}
 	delete(s.Members, "")
 	maps.Copy(s.Members, members)

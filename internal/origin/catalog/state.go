@@ -12,6 +12,7 @@ import (
 
 // State is the result of the log's commands. Its slices are replaced or appended to, and never changed in place.
 type State struct {
+	Format int `json:"format,omitempty"`
 	// Farm is empty until the first change. Until then the stores' records are all that the farm has, and it may join another.
 	Farm    FarmID            `json:"farm,omitempty"`
 	Members map[string]Member `json:"members"` // by address, which is "" for a lone origin

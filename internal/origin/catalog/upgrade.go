@@ -70,7 +70,7 @@ type olderHost struct {
 func ReadSeed(disk vfs.FS, dir string, st *store.Store) (seed Seed, err error) {
 	r := olderReader{disk: disk, dir: dir}
 	seed.Older = r.catalog()
-	seed.Lost = r.lost
+	seed.Format, seed.Lost = Format, r.lost
 	if seed.Older.Farm.Founded {
 		seed.Farm = seed.Older.Farm.ID
 	}

@@ -53,6 +53,8 @@ type Config struct {
 	// WithRoom wraps every save. It may be nil.
 	WithRoom func(write func() error) error
 	Machine  Machine
+	// Format is the latest that Machine can reach in this release.
+	Format int
 	// Seed returns what this member brings to a founding. Open calls it once, after it has restored Machine. It may be nil.
 	Seed func() []byte
 	// Found returns the first snapshot, from each founder's seed by address, which is "" for a lone origin.
@@ -98,7 +100,7 @@ func Open(config Config) (*Council, error) {
 		return nil, err
 	}
 	c.member, err = member.Start(member.Config{
-		Peers: config.Peers, Machine: config.Machine, Seed: config.Seed, Found: config.Found, Logger: config.Log,
+		Peers: config.Peers, Machine: config.Machine, Format: config.Format, Seed: config.Seed, Found: config.Found, Logger: config.Log,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Tail: tailEntries, Timeout: timeout,
 	}, saved, damage)
 	if err != nil {
@@ -179,16 +181,24 @@ func (c *Council) Serve(_ context.Context, data []byte) ([]byte, error) {
 	if err := json.Unmarshal(data, &request); err != nil {
 		return nil, fmt.Errorf("cannot read a member's request: %w", err)
 	}
-	c.mu.Lock()
-	if c.ctx.Err() != nil {
-		c.mu.Unlock()
-		return nil, errClosed
+	reply, err := c.serve(&request)
+	if err != nil {
+		return nil, err
 	}
-	c.member.Serve(&request)
-	c.flush()
-	reply := c.member.Answer(&request)
-	c.mu.Unlock()
 	return json.Marshal(reply)
+}
+
+func (c *Council) serve(request *member.Request) (*member.Reply, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.ctx.Err() != nil {
+		return nil, errClosed
+	} else if err := c.member.Refuses(request.From.Format); err != nil {
+		return nil, err
+	}
+	c.member.Serve(request)
+	c.flush()
+	return c.member.Answer(request), nil
 }
 
 // Read returns nil once Machine has every change that was made before the call. touches says whether an uncommitted command matters

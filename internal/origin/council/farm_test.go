@@ -54,6 +54,8 @@ func (w *words) Changes() uint64 {
 	return uint64(len(w.values))
 }
 
+func (w *words) Format() int { return 0 }
+
 func (w *words) get(word string) string {
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -15,9 +15,10 @@ import (
 
 // See docs/formats/log.md.
 const (
-	logFile     = "log.json"
-	stateFile   = "state.json"
-	fileVersion = 1
+	logFile   = "log.json"
+	stateFile = "state.json"
+	// The files keep the first version until the machine has a format. So a member can go back to 0.5.0 until all have left it.
+	firstVersion, lastVersion = 1, 2
 )
 
 // stateRecord is the log's base. It is written first, so a crash can leave its serial one ahead of the log's.
@@ -54,8 +55,8 @@ type files struct {
 // read returns the saved log, fs.ErrNotExist if there is none, or statefile.ErrDamaged.
 func (f *files) read() (member.Log, error) {
 	// The log is read first, so that a save by another process looks like a crash between the two files.
-	tail, logErr := statefile.Read[logRecord](f.fs, filepath.Join(f.dir, logFile), fileVersion)
-	state, stateErr := statefile.Read[stateRecord](f.fs, filepath.Join(f.dir, stateFile), fileVersion)
+	tail, logErr := statefile.Read[logRecord](f.fs, filepath.Join(f.dir, logFile), firstVersion, lastVersion)
+	state, stateErr := statefile.Read[stateRecord](f.fs, filepath.Join(f.dir, stateFile), firstVersion, lastVersion)
 	for _, err := range []error{logErr, stateErr} {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, statefile.ErrDamaged) {
 			return member.Log{}, err
@@ -86,16 +87,17 @@ func (f *files) read() (member.Log, error) {
 // write saves a log. After a crash or a failure, the files have the old log or the new one, or the new base with what follows it in the old log.
 func (f *files) write(log *member.Log) error {
 	logPath, base, serial := filepath.Join(f.dir, logFile), baseName{log.Base.Era, log.Base.Point}, f.serial
+	version := max(firstVersion, log.Format)
 	if anew := f.anew.Swap(false); anew || base != f.base {
 		f.base, serial = baseName{}, serial+1
 		if err := f.prepare(); err != nil {
 			return err
 		}
-		if err := statefile.Write(f.fs, filepath.Join(f.dir, stateFile), fileVersion, stateRecord{serial, log.Base}); err != nil {
+		if err := statefile.Write(f.fs, filepath.Join(f.dir, stateFile), version, stateRecord{serial, log.Base}); err != nil {
 			return err
 		}
 	}
-	if err := statefile.Write(f.fs, logPath, fileVersion, logRecord{serial, base, log.Term, log.Commit, log.Entries}); err != nil {
+	if err := statefile.Write(f.fs, logPath, version, logRecord{serial, base, log.Term, log.Commit, log.Entries}); err != nil {
 		return err
 	}
 	f.serial, f.base = serial, base
@@ -113,7 +115,7 @@ func (f *files) prepare() error {
 	if err := f.fs.SyncDir(filepath.Dir(f.dir)); err != nil {
 		return err
 	}
-	return statefile.Write(f.fs, filepath.Join(f.dir, logFile), fileVersion, logRecord{})
+	return statefile.Write(f.fs, filepath.Join(f.dir, logFile), firstVersion, logRecord{})
 }
 
 // Load restores a machine to the committed state that is saved in a folder, for a program beside a store. It returns the seats,

@@ -253,6 +253,9 @@ func (m *Member) Replied(request *Request, reply *Reply) {
 	if request.From.Gate.Session != m.gate.Session {
 		return
 	}
+	if reply != nil && m.Refuses(reply.From.Format) != nil {
+		reply = nil
+	}
 	l.reply, l.tried, l.seeded = reply, true, request.WantSeed
 	switch {
 	case reply == nil:

@@ -18,6 +18,8 @@ type Machine interface {
 	Restore(snapshot []byte) error
 	// Changes rises with each change that a user makes, and with nothing else. It is 0 until the first.
 	Changes() uint64
+	// Format is the version of the rules that the state has reached. A member that knows only earlier ones takes no part.
+	Format() int
 }
 
 // Era names one unbroken run of Raft. Only members of the same era exchange Raft's messages.
@@ -76,6 +78,7 @@ type Log struct {
 	Entries []Entry `json:"entries"`
 	Term    uint64  `json:"term"`
 	Commit  uint64  `json:"commit"`
+	Format  int     `json:"-"` // the machine's, in a log that is to be saved
 }
 
 func (l *Log) exists() bool { return l.Base.Era.Log != "" }

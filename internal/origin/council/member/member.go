@@ -19,6 +19,7 @@ const (
 type Config struct {
 	Peers   []string
 	Machine Machine
+	Format  int
 	Seed    func() []byte
 	Found   func(previous []byte, seeds map[string][]byte) ([]byte, error)
 	Logger  *slog.Logger
@@ -190,7 +191,7 @@ func (m *Member) head() head {
 }
 
 func (m *Member) report() report {
-	r := report{Run: m.run, Gate: m.gate, Addrs: m.addrs, Head: m.head(), Saved: m.durable >= m.needed, Damaged: m.damage != nil}
+	r := report{Run: m.run, Format: m.config.Format, Gate: m.gate, Addrs: m.addrs, Head: m.head(), Saved: m.durable >= m.needed, Damaged: m.damage != nil}
 	if err := m.diskTrouble(); err != nil {
 		r.Disk = err.Error()
 	}

@@ -34,6 +34,7 @@ type gate struct {
 // report is what a member says of itself in every request and reply.
 type report struct {
 	Run       string   `json:"run"`
+	Format    int      `json:"format,omitempty"` // see Config
 	Gate      gate     `json:"gate"`
 	Addrs     []string `json:"addrs,omitempty"` // at which it has been reached
 	ID        uint64   `json:"id,omitempty"`    // its seat, or 0 while it wakes

@@ -54,7 +54,9 @@ func (m *Member) dueSave() *Log {
 		return nil
 	}
 	m.saving, m.saveBegan = m.version, m.now
-	return new(m.log)
+	log := m.log
+	log.Format = m.config.Machine.Format()
+	return &log
 }
 
 // Saved ends a save.

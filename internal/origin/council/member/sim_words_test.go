@@ -42,6 +42,8 @@ func (c *counters) Restore(snapshot []byte) error {
 
 func (c *counters) Changes() uint64 { return uint64(len(c.Versions)) }
 
+func (c *counters) Format() int { return 0 }
+
 // registers checks reads and changes of some words for linearizability. Since all members apply the same commands, versions give the only
 // possible order. So it is enough that no operation sees an earlier version than one that had been seen when it began.
 type registers map[string]int

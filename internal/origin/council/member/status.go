@@ -21,6 +21,7 @@ type Status struct {
 	Awaited       []string // whom it waits for, to wake or to found
 	Wakes         int      // how often it has woken in this run
 	Superseded    bool     // in this run, it has given up a lone log for a better one
+	AllCurrent    bool     // every member knows its Config.Format
 	Problem       error    // what is wrong, and the cure
 }
 
@@ -28,7 +29,7 @@ type Status struct {
 func (m *Member) Status() Status {
 	status := Status{
 		Run: m.run, Addrs: slices.Clone(m.addrs), HasLog: m.log.exists(), Awake: m.seated != nil, Seats: m.state.seatList(), Awaited: m.awaited(), Wakes: m.wakes, Problem: m.problem(),
-		Superseded: m.superseded,
+		Superseded: m.superseded, AllCurrent: m.allCurrent(),
 	}
 	if id := m.ownSeat(); id != 0 {
 		status.Self = m.state.Seats[id].Addr

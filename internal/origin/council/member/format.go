@@ -1,0 +1,22 @@
+package member
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Refuses fails if a member that knows only some format would apply this log differently. Such a member must not be served.
+func (m *Member) Refuses(format int) error {
+	if needed := m.config.Machine.Format(); format < needed {
+		return fmt.Errorf("the farm's log has format version %d, which the caller does not know: upgrade it", needed)
+	}
+	return nil
+}
+
+// allCurrent reports whether every member, with or without a seat, answers and knows this one's format.
+func (m *Member) allCurrent() bool {
+	return m.seated != nil && !slices.ContainsFunc(m.state.addrs(), func(addr string) bool {
+		r := m.reportFrom(addr)
+		return addr != "" && !m.isSelf(addr) && (r == nil || r.Format < m.config.Format)
+	})
+}
