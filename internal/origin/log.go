@@ -160,7 +160,7 @@ func (o *Origin) confirm(ctx context.Context) error {
 func (o *Origin) propose(ctx context.Context, command catalog.Command) (outcome catalog.Outcome, err error) {
 	ctx, cancel := context.WithTimeout(ctx, proposeTimeout)
 	defer cancel()
-	command.Tick, command.Rules = o.catalog.Tick(), catalog.LatestRules
+	command.Tick = o.catalog.Tick()
 	result, err := o.farm.Propose(ctx, command.Encode())
 	if err == nil {
 		err = json.Unmarshal(result, &outcome)

@@ -103,7 +103,6 @@ func (c *Catalog) Try(commands ...Command) (outcomes []Outcome) {
 	state := c.state.clone()
 	c.mu.RUnlock()
 	for _, command := range commands {
-		command.Rules = LatestRules
 		outcomes = append(outcomes, state.apply(command))
 	}
 	return outcomes

@@ -20,7 +20,6 @@ type Command struct {
 	Began uint64    `json:"began,omitempty"`
 	At    time.Time `json:"at,omitzero"` // by the proposer's clock; it orders nothing
 	Tick  Tick      `json:"tick,omitzero"`
-	Rules Rules     `json:"rules,omitempty"`
 
 	// The commands with an ID.
 	Bind   *Binding   `json:"bind,omitempty"`
@@ -39,15 +38,6 @@ type Command struct {
 	Lose         *Receipt          `json:"lose,omitempty"`    // a host has shown this
 	Upgrade      int               `json:"upgrade,omitempty"` // the Format that every member knows
 }
-
-// Rules numbers the rules by which an entry applies. Its proposer sets them, so no later release changes what a stored entry does.
-type Rules int
-
-// The Rules of each release. Those of 0.5.0 are 0.
-const (
-	Rules060    Rules = 1
-	LatestRules       = Rules060
-)
 
 // Tick advances the farm's clock by what one member's monotonic clock has measured. It counts only if no other command has come
 // since that member's measurement began, so no stretch of time counts twice, and no machine's date matters.

@@ -40,7 +40,7 @@ func (f *farm) restartOn(snapshot []byte) {
 func (f *farm) restart() { f.restartOn(f.Snapshot()) }
 
 func (f *farm) log(c Command) (outcome Outcome) {
-	c.Tick, c.Rules = f.Tick(), LatestRules
+	c.Tick = f.Tick()
 	must.Do(json.Unmarshal(f.Apply(0, c.Encode()), &outcome))
 	return outcome
 }
