@@ -37,6 +37,9 @@ var checks = map[string]func(string) error{
 	"socket-owner": checkOwner,
 }
 
+// originLists are the flags that list a farm's members.
+var originLists = []string{"origins", "peers", "to"}
+
 // Validate is kong's last hook before it refuses two flags that exclude each other.
 func (*globalFlags) Validate(ctx *kong.Context) error {
 	config.SettleOpposites(ctx)
@@ -54,7 +57,7 @@ func checkValues(ctx *kong.Context) error {
 			continue
 		}
 		texts := config.Texts(value.Target)
-		if value.Flag != nil && len(slices.Compact(slices.Sorted(slices.Values(texts)))) > originapi.MaxOrigins {
+		if slices.Contains(originLists, value.Name) && len(slices.Compact(slices.Sorted(slices.Values(texts)))) > originapi.MaxOrigins {
 			return fmt.Errorf("%s: a farm has at most %d origins", value.ShortSummary(), originapi.MaxOrigins)
 		}
 		for _, text := range texts {

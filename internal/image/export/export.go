@@ -72,12 +72,14 @@ func (rawLayout) finish(file *os.File, size int64) error { return file.Truncate(
 func CheckFree(path string) error {
 	_, err := os.Lstat(path)
 	if err == nil {
-		return fmt.Errorf("%s exists, and is never overwritten", path)
+		return taken(path)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
 }
+
+func taken(path string) error { return fmt.Errorf("%s exists, and is never overwritten", path) }
 
 // Write makes the file, and returns the bytes of the disk that are not holes. If it fails, it leaves nothing behind.
 func Write(ctx context.Context, config Config) (data int64, err error) {
@@ -91,9 +93,9 @@ func Write(ctx context.Context, config Config) (data int64, err error) {
 	if err := errors.Join(err, file.Close()); err != nil {
 		return 0, errors.Join(err, os.Remove(partial))
 	}
-	err = CheckFree(config.Path)
-	if err == nil {
-		err = os.Rename(partial, config.Path)
+	err = vfs.RenameNew(partial, config.Path)
+	if errors.Is(err, fs.ErrExist) {
+		err = taken(config.Path)
 	}
 	if err != nil {
 		return 0, errors.Join(err, os.Remove(partial))
