@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -23,11 +22,18 @@ const blockSize = piece.BlockSize
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-// inBubble runs a test on a fake clock. A pooled decoder that was made there would panic outside, so it then empties the pools.
-func inBubble(t *testing.T, test func(*testing.T)) {
-	defer runtime.GC()
-	defer runtime.GC()
-	synctest.Test(t, test)
+// inBubble runs a test on a fake clock, with an image in LZ4. A zstd decoder has a channel, and outlives the test in a pool,
+// so one that was made in a bubble would be fatal to the next test that takes it.
+func inBubble(t *testing.T, size int, test func(*testing.T, *image)) {
+	m := newImageIn(t, piece.LZ4, 1, size)
+	synctest.Test(t, func(t *testing.T) { test(t, m) })
+}
+
+func TestABubbleLeavesNoDecoderBehind(t *testing.T) {
+	outside := newImage(t, 1, 1<<20)
+	readAll := func(t *testing.T, m *image) { must.Pass(t, m.read(m.disk(t, nil), 0, len(m.plain))) }
+	inBubble(t, 1<<20, readAll)
+	readAll(t, outside)
 }
 
 // source is a swarm in a map.
@@ -71,6 +77,10 @@ type image struct {
 
 // newImage has holes, repeated pieces, raw and compressed ones, and may end inside a block.
 func newImage(t testing.TB, seed uint64, size int) *image {
+	return newImageIn(t, piece.Zstd, seed, size)
+}
+
+func newImageIn(t testing.TB, codec piece.Codec, seed uint64, size int) *image {
 	random := rand.New(rand.NewPCG(seed, 0))
 	noise := rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8)})
 	m := &image{plain: make([]byte, size)}
@@ -90,7 +100,7 @@ func newImage(t testing.TB, seed uint64, size int) *image {
 				copy(plain[i:i+16], plain[i/64:])
 			}
 		}
-		stored := piece.Zstd.Encode(nil, plain)
+		stored := codec.Encode(nil, plain)
 		ref := piece.Ref{Name: piece.Sum(stored), Size: uint32(len(stored))}
 		m.stored[ref.Name] = stored
 		m.entries = append(m.entries, index.Entry{Offset: int64(at), Length: uint32(len(plain)), Ref: ref})

@@ -10,9 +10,8 @@ import (
 
 // Loans stop lasting while the set is crowded, and last again after a quiet while, which here passes in the middle of a read.
 func TestARangeLastsOnlyIfAllItsPiecesDo(t *testing.T) {
-	m := newImage(t, 1, 8<<20)
-	off, end := m.entries[0].End()-1, m.entries[1].Offset+1
-	inBubble(t, func(t *testing.T) {
+	inBubble(t, 8<<20, func(t *testing.T, m *image) {
+		off, end := m.entries[0].End()-1, m.entries[1].Offset+1
 		pause := time.Duration(0)
 		d := m.disk(t, func(e index.Entry) {
 			if e == m.entries[1] {

@@ -32,8 +32,7 @@ func (c *heldCache) TryGet(name piece.Name, buf []byte) ([]byte, bool) {
 }
 
 func TestAHostHoldsFewStoredPiecesAtOnce(t *testing.T) {
-	m := newImage(t, 1, 16<<20)
-	inBubble(t, func(t *testing.T) {
+	inBubble(t, 16<<20, func(t *testing.T, m *image) {
 		set := resident.New(resident.Config{Max: 4 << 20, Has: func(piece.Name) bool { return true }})
 		defer set.Close()
 		must.Pass(t, New(m, set, m.index, nil).ReadAt(t.Context(), make([]byte, len(m.plain)), 0))
