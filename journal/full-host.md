@@ -20,7 +20,7 @@ The price is that a lone guest cannot use the last ninth. In the case above the 
 `statfs` is asked at most every 50 ms while the answer is yes, and each write is counted against the last answer. An allowance for
 each disk would have needed no lock, but 200 idle disks could then overdraw the reserve together.
 
-Compaction may take half of the free space, and [a trim that frees space](bugs/N232-full-host-refuses-freeing-trim.md) the reserve, since both are how space comes back. A host with
+Compaction may take half of the free space, which it [sets aside](bugs/N1611-guest-takes-compactions-room.md), and [a trim that frees space](bugs/N232-full-host-refuses-freeing-trim.md) the reserve, since both are how space comes back. A host with
 under 4 MiB left for guests reports that it is full, although the reserve is still free.
 
 When another program takes even that, the node's own reserve of 1 MiB makes room for an overlay's

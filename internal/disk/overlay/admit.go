@@ -57,6 +57,12 @@ func (d *Disk) admit(size int64, p purpose) error {
 	defer d.maintaining.Unlock()
 	for freed := true; ; {
 		refusal := d.tryAdmit(size, p)
+		if errors.Is(refusal, errHostFull) && !freed { // a neighbour's pass gives back more than it has set aside
+			for _, ended := range d.policy.room.passesUnderWay() {
+				<-ended
+			}
+			refusal = d.tryAdmit(size, p)
+		}
 		if refusal == nil {
 			return nil
 		}

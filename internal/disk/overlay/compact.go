@@ -104,23 +104,28 @@ func (d *Disk) compactWhere(worthwhile func(size int64, live liveData) bool) (fr
 	}
 	candidates := slices.Clone(c.segments[:len(c.segments)-1])
 	slices.SortStableFunc(candidates, func(a, b *segment) int { return cmp.Compare(live[a].cost, live[b].cost) })
-	room, roomWanted := d.roomToCompact(), int64(0)
+	d.appending.Lock() // the room must still be there when it is set aside
+	room := d.roomToCompact()
+	var toMove, roomWanted int64
 	victims := map[*segment]bool{}
 	for _, s := range candidates {
 		switch cost := live[s].cost; {
 		case !worthwhile(s.end-s.start, live[s]):
-		case cost <= room:
+		case toMove+cost <= room:
 			victims[s] = true
-			room -= cost
+			toMove += cost
 		case roomWanted == 0:
 			roomWanted = cost
 		}
 	}
+	release := d.setAside(toMove)
+	d.appending.Unlock()
 	if len(victims) > 0 {
 		// Even if moving fails, the checkpoint may free segments, and so cure a full disk.
 		err = d.rewrite(c, func(e extent) bool { return victims[c.segments.holding(e.body)] })
 		err = errors.Join(err, d.saveCheckpoint())
 	}
+	release()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for s := range victims {
@@ -144,7 +149,24 @@ func (d *Disk) roomToCompact() int64 {
 	onHost := d.policy.room.Free() / 2 // the neighbours go on writing
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	return min(onHost, max(0, d.room()), max(segmentsPerPass*d.policy.segmentSize, 2*d.tally.checkpoint))
+	entries := 4 * segmentEntrySize * int64(len(d.segments)) // moving a segment can begin two, which two checkpoints list
+	return min(onHost, max(0, d.room()-entries), max(segmentsPerPass*d.policy.segmentSize, 2*d.tally.checkpoint))
+}
+
+// setAside keeps the room that a pass needs from all guests. A pass moves data in the order of the disk, so one that
+// stopped short would have used its room and emptied no segment.
+func (d *Disk) setAside(toMove int64) (release func()) {
+	set := func(bytes int64) {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.tally.toMove = bytes
+	}
+	set(toMove)
+	onHost := d.policy.room.setAside(toMove)
+	return func() {
+		set(0)
+		onHost()
+	}
 }
 
 // rewrite copies the chosen extents of c to the end of the log, a record for each run of

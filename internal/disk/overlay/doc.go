@@ -37,6 +37,8 @@
 //   - A checkpoint replaces the last only after every record that it relies on has been flushed. A segment is removed only after
 //     a checkpoint that does not need it is durable.
 //   - A torn record is erased from the device before another takes its place.
+//   - A pass of compaction sets aside all the room that it needs, under the limit and on the host, so no guest can keep it from finishing.
+//     A write that lacks room meanwhile waits for the pass.
 //   - A failure of compaction or of a checkpoint loses nothing. Writes slow down as that work falls behind, and then wait for it.
 //
 // [Disk] gives the order of the locks.

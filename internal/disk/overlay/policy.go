@@ -54,6 +54,7 @@ type tally struct {
 	garbageLeft     int64 // by the last compaction, which could do no better
 	roomWanted      int64 // by that compaction, to move one segment; 0 unless that is what stopped it
 	moved           int64 // by the compaction under way, as the cost of replaying it
+	toMove          int64 // the most bytes that it has yet to append
 }
 
 // The methods below, up to check, need d.mu.
@@ -94,10 +95,11 @@ func (d *Disk) room() int64 {
 
 func (d *Disk) nextCheckpoint() int64 { return checkpointSize(len(d.segments)+2, d.extents.count+4) }
 
-// fits reports whether a guest may append size bytes. It must leave compaction room to move a segment, which takes up to two.
+// fits reports whether a guest may append size bytes. It must leave compaction room to finish its pass,
+// and to move a segment, which takes up to two.
 func (d *Disk) fits(size int64, p purpose) bool {
 	reserve, pages := (4-int64(p))*d.policy.segmentSize, len(d.extents.pages)*(8-int(p))/8
-	return size+reserve <= d.room() && d.policy.budget.allowsMorePages(pages)
+	return size+reserve+d.tally.toMove <= d.room() && d.policy.budget.allowsMorePages(pages)
 }
 
 func (d *Disk) wakeIfDue() {

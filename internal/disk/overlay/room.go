@@ -1,7 +1,9 @@
 package overlay
 
 import (
+	"maps"
 	"math"
+	"slices"
 	"sync"
 	"time"
 )
@@ -24,10 +26,13 @@ type Room struct {
 	mu       sync.Mutex // guards the rest, and is held while space is called
 	free     int64      // beyond the reserve, and counts down between measurements
 	measured time.Time
+	passes   map[chan struct{}]int64 // the bytes that each pass of compaction has set aside, which free leaves out
 }
 
 // NewRoom takes a call that measures the file system. Free bytes include those that others would give up.
-func NewRoom(space func() (free, size int64, err error)) *Room { return &Room{space: space} }
+func NewRoom(space func() (free, size int64, err error)) *Room {
+	return &Room{space: space, passes: map[chan struct{}]int64{}}
+}
 
 // Free returns the bytes that are left for guests.
 func (r *Room) Free() int64 {
@@ -47,6 +52,37 @@ func (r *Room) measure() {
 		free, size = math.MaxInt64, 0
 	}
 	r.free, r.measured = free-min(size/64, maxReserve), time.Now()
+	for _, aside := range r.passes {
+		r.free -= aside
+	}
+}
+
+// setAside keeps so many bytes from the guests until the pass that needs them ends.
+func (r *Room) setAside(size int64) (release func()) {
+	if r == nil || size == 0 {
+		return func() {}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	ended := make(chan struct{})
+	r.passes[ended] = size
+	r.free -= size
+	return func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		delete(r.passes, ended)
+		close(ended)
+	}
+}
+
+// passesUnderWay returns a channel for each pass that has room set aside, which is closed when it has given that back.
+func (r *Room) passesUnderWay() []chan struct{} {
+	if r == nil {
+		return nil
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Collect(maps.Keys(r.passes))
 }
 
 // take reports whether an overlay of that usage may grow by size bytes, and counts them.

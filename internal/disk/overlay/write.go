@@ -132,7 +132,11 @@ func (d *Disk) appendRecord(h header, data []byte, by author) error {
 	d.apply(head, h)
 	if by != byCompaction {
 		d.revision++
+		if d.tally.toMove > 0 {
+			d.tally.toMove += headerSize + sumSize // the record may have split an extent that the pass has yet to move
+		}
 	} else {
+		d.tally.toMove = max(0, d.tally.toMove-h.size())
 		d.tally.moved += h.size() + replayPerRecord
 	}
 	d.wakeIfDue()
