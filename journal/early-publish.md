@@ -14,7 +14,8 @@ The set of names already sent also grew with the image, in every publish. It now
 **The index goes first,** since `gc`, the choice of a parent and the plan all walk it. Each page is also spooled, and hosts hear only of that second copy. Otherwise they would try to
 place pieces that have not arrived.
 
-**A pull holds no turn at the disk,** or a paused publisher would stall other images' reads. Placement never pulls. At first, pulled pieces were passed on and not stored,
+**A pull holds no turn at the disk,** or a paused publisher would stall other images' reads. It did hold its place in the link's queue, with the same effect,
+and [now waits outside it](bugs/N1610-waiting-pulls-block-other-images.md). Placement never pulls. At first, pulled pieces were passed on and not stored,
 so that a resumed or killed upload had a single way in which pieces became durable. That sent a boot's pieces twice, and [now they are kept](#sending-each-piece-once).
 
 **The image is announced only once it is whole.** Until then, hosts learn of it by attaching.

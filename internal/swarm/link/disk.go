@@ -16,8 +16,10 @@ func (s *Server) AllowDiskReads(most int64) { s.diskReads = semaphore.NewWeighte
 // load reads a piece from the disk while the link goes on.
 func (c *Client) load(item sendqueue.Item) {
 	s := c.server
+	var p *pull
 	s.locked(func() {
 		c.queue.Park(item)
+		p = c.foreseePull(item)
 		if c.uplink != nil { // it is admitted again when it comes back
 			c.uplink.rivals.own -= int64(item.Size())
 		}
@@ -26,18 +28,16 @@ func (c *Client) load(item sendqueue.Item) {
 		loaded := item
 		loaded.Buffer = piece.NewBuffer(item.Size())
 		loaded.Data, _ = s.store.Get(item.Ref.Name, loaded.Buffer[:0])
-		if loaded.Data == nil && s.Pull != nil {
-			go c.pull(loaded)
+		if loaded.Data == nil && p != nil {
+			piece.Recycle(loaded.Buffer)
+			go c.pull(p, item)
 			return
 		}
-		s.locked(func() { c.queue.Unpark(loaded) })
+		s.locked(func() {
+			c.pulls.end(p)
+			c.queue.Unpark(loaded)
+		})
 	})
-}
-
-// pull holds no turn at the disk, since it waits for another machine.
-func (c *Client) pull(item sendqueue.Item) {
-	item.Data = c.server.Pull(c.ctx, item.Ref.Name, item.Urgency)
-	c.server.locked(func() { c.queue.Unpark(item) })
 }
 
 func (c *Client) recheck(name piece.Name) {

@@ -18,6 +18,7 @@
 //   - Send and Upload never block, so a scheduler may call them under its own lock.
 //   - A link's queue of small messages is bounded. If the other end leaves more than maxOutbox unread, the link ends.
 //   - Neither goroutine of a link waits for a disk. A piece that is not in memory is parked while another goroutine reads it.
+//   - A piece that must first come from a publisher waits outside the queue, and holds nothing that another piece needs (pulls.go).
 //   - Small messages leave before all pieces that have not reached the kernel, and the kernel holds little that is unsent.
 //     So a pong's delay is the path's, and demand can overtake prefetch. Package sendqueue has the order of pieces.
 //   - Only an origin holds demand back, and only while its own network card has a queue: see uplink. Any other bottleneck is shared out

@@ -29,7 +29,7 @@ type Store interface {
 // decides which. The goroutines that read and write a link never wait for the disk.
 type Server struct {
 	Site string // this machine's; set before Serve
-	// Pull, if it is set before Serve, gets a piece that the store lacks from elsewhere, or returns nil.
+	// Pull, if it is set before Serve, gets a piece that the store lacks from elsewhere, or returns nil. Idle requests are never pulled.
 	Pull func(context.Context, piece.Name, piece.Urgency) []byte
 
 	store     Store
@@ -94,6 +94,7 @@ type Client struct {
 	uplink   *uplink         // nil unless paced; guarded by server.mu
 	sender   sender          // guarded by server.mu
 	rechecks atomic.Int32    // complaints that wait for the disk
+	pulls    pulls
 }
 
 // Serve runs one link, accepted through Listen, until it breaks or ctx ends.
@@ -106,7 +107,7 @@ func (s *Server) Serve(ctx context.Context, conn *tls.Conn, handler Handler) {
 	raw.tuneForPieces()
 	hello, err := greet(conn, "", s.Site)
 	if err == nil {
-		c := &Client{server: s, ctx: ctx, addr: hello.Addr, site: hello.Site, exchange: newExchange(conn, newOutbox())}
+		c := &Client{server: s, ctx: ctx, addr: hello.Addr, site: hello.Site, exchange: newExchange(conn, newOutbox()), pulls: newPulls()}
 		c.writePieces = c.writeDue
 		c.route = route{local: raw.LocalAddr(), remote: raw.RemoteAddr()}
 		s.locked(func() {
@@ -153,7 +154,12 @@ func (c *Client) receive(m *wire.Message, handler Handler) {
 	}
 }
 
-func (c *Client) apply(m *wire.Message) { c.server.locked(func() { c.queue.Apply(m, c.server.now()) }) }
+func (c *Client) apply(m *wire.Message) {
+	c.server.locked(func() {
+		c.queue.Apply(m, c.server.now())
+		c.pulls.apply(m)
+	})
+}
 
 // Addr is the address at which the caller says that it listens.
 func (c *Client) Addr() string { return c.addr }
@@ -172,16 +178,22 @@ func (c *Client) Send(m *wire.Message) {
 func (c *Client) Upload(ref piece.Ref, urgency piece.Urgency, guest wire.Guest, data []byte, ago, forOrigin time.Duration) {
 	s := c.server
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	// A piece that is asked for just now is written by the link's reader, with the others that it finds.
 	c.carried = urgency == piece.Demand && data != nil && s.courier.takes(c.exchange)
-	queued := c.queue.Push(sendqueue.Item{Ref: ref, Urgency: urgency, Guest: guest, Data: data, Asked: s.now() - ago, Origin: forOrigin})
+	c.push(sendqueue.Item{Ref: ref, Urgency: urgency, Guest: guest, Data: data, Asked: s.now() - ago, Origin: forOrigin})
 	c.carried = false
-	s.watchStalls()
-	s.mu.Unlock()
-	if !queued {
-		c.Send(&wire.Message{Kind: wire.Refuse, Name: ref.Name})
-	}
 }
+
+// push queues a piece, or refuses it if the queue is full. It needs server.mu.
+func (c *Client) push(item sendqueue.Item) {
+	if !c.queue.Push(item) {
+		c.refuse(item.Ref.Name)
+	}
+	c.server.watchStalls()
+}
+
+func (c *Client) refuse(name piece.Name) { c.Send(&wire.Message{Kind: wire.Refuse, Name: name}) }
 
 // wake has somebody write what the queue holds. It needs server.mu.
 func (c *Client) wake() {

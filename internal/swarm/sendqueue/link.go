@@ -225,7 +225,7 @@ func (l *Link) Pop() (item Item, ok bool) {
 	return item, true
 }
 
-// Park sets aside a piece that was just popped, while it is read from the disk. Unpark must follow.
+// Park sets aside a piece that was just popped, while it is read from the disk. Unpark or Withdraw must follow.
 func (l *Link) Park(item Item) {
 	l.parked++
 	l.batch -= item.charge
@@ -242,6 +242,17 @@ func (l *Link) Unpark(item Item) {
 	}
 	item.Parked = true
 	l.loaded = slices.Insert(l.loaded, at, item)
+	l.wake()
+}
+
+// Withdraw takes a parked piece out of the queue, and frees its place at the disk and its part of the window.
+func (l *Link) Withdraw(item Item) {
+	if l.closed {
+		return
+	}
+	l.parked--
+	l.charge(-item.charge)
+	l.queue.grant()
 	l.wake()
 }
 
