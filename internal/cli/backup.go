@@ -1,24 +1,46 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
 
 	"github.com/dustin/go-humanize/english"
 
 	"swarmboot/internal/origin/beside"
+	"swarmboot/internal/origin/originapi"
 )
 
 type backupCommand struct {
 	Store string `default:"/var/lib/swarmboot/store" placeholder:"DIR" help:"The store to copy. Its origin may be running (default: ${default})."`
 	Out   string `required:"" placeholder:"DIR" help:"The folder to make. It must not exist. To restore it, start an origin on a copy of it."`
 	Reuse string `placeholder:"DIR" help:"An earlier backup on the same file system. What it already has is hard-linked and not copied, and either backup can be deleted alone."`
+	Key   string `default:"/etc/swarmboot/swarm.key" placeholder:"FILE" help:"Any key of the farm, with which to ask the members what the copy must have. A lone origin's store needs none (default: ${default})."`
+
+	Unconfirmed bool `env:"-" config:"table" help:"Copy the store as it is, without asking the farm, as when all members are stopped. The copy may then lack changes."`
+}
+
+func (c *backupCommand) askFarm(ctx context.Context, members []string) (originapi.Moment, error) {
+	client, err := farmFlags{Origins: members, Key: c.Key}.connect("")
+	if err != nil {
+		return originapi.Moment{}, err
+	}
+	defer client.Close()
+	return client.Moment(ctx)
 }
 
 func (c *backupCommand) Run(e *env) error {
-	done, err := beside.BackUp(e.ctx, c.Store, c.Out, c.Reuse)
+	ask := c.askFarm
+	if c.Unconfirmed {
+		ask = nil
+	}
+	done, err := beside.BackUp(e.ctx, c.Store, c.Out, c.Reuse, ask)
 	if err != nil {
 		return err
+	}
+	warnOfUnfinished(e, done.Unfinished)
+	for _, folder := range done.Kept {
+		e.log.Warn("an earlier attempt has images or changes that the store now lacks, so it stays", "folder", folder)
 	}
 	return e.print(done, func(w io.Writer) {
 		fmt.Fprintf(w, "%s has %s, checked: copied %s, reused %s\n", done.Out, english.Plural(done.Images, "image", ""), binarySize(done.Copied), binarySize(done.Reused))

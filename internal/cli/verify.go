@@ -4,14 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/dustin/go-humanize/english"
 
-	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/beside"
 	"swarmboot/internal/platform/vfs"
@@ -37,29 +33,24 @@ func (c *verifyCommand) Run(e *env) error {
 	if err := store.CheckExists(vfs.OS, c.Store); err != nil {
 		return err
 	}
-	uncacheRecords(c.Store)
 	st, err := store.Open(vfs.OS, c.Store)
 	if err != nil {
 		return err
 	}
 	defer st.Close()
-	found, err := findDamage(e, st, c.Store)
+	found, err := beside.Folder{FS: vfs.OS, Dir: c.Store}.Inspect(e.ctx, st)
 	if err != nil {
 		return err
 	}
-	named, _, failures := beside.Folder{FS: vfs.OS, Dir: c.Store}.Check(nil)
-	if failures != nil {
-		failures = fmt.Errorf("the store's catalogue needs `swarmboot images --check` while its origin still runs, or another origin's, or a backup: %w", failures)
+	warnOfUnfinished(e, found.Unfinished)
+	if store.Claimed(vfs.OS, c.Store) { // an origin writes a record just after it binds the name, and again if the record is lost
+		found.Unrecorded = slices.DeleteFunc(found.Unrecorded, func(damage store.Damage) bool {
+			_, err := st.Image(damage.Name)
+			return err == nil || isAny(err, store.ErrNotFound, store.ErrRemoved)
+		})
 	}
-	for _, record := range named {
-		if _, err := st.Image(record.Name); errors.Is(err, store.ErrNotFound) {
-			// If a VM stands on it, the store has taken it for a removed image, which it knows only by its digest.
-			found = slices.DeleteFunc(found, func(d store.Damage) bool { return d.Removed && d.Name == record.Digest.String() })
-			found = append(found, store.Damage{Name: record.Name, Record: record, Reason: "the catalogue lists it, and the store has no record of it"})
-		}
-	}
-	result := verifyResult{Damaged: []damagedImage{}}
-	for _, damage := range found {
+	result, failures := verifyResult{Damaged: []damagedImage{}}, found.Files
+	for _, damage := range slices.Concat(found.Damaged, found.Unrecorded) {
 		err := c.repair(e, st, damage)
 		if damage.Record.Name == "" && errors.Is(err, store.ErrRemoved) {
 			continue
@@ -94,47 +85,10 @@ func describeDamaged(damage store.Damage) string {
 	return damage.Name
 }
 
-// uncacheRecords makes the catalogue's files and the images' records be read as the next boot would read them.
-func uncacheRecords(dir string) {
-	for _, pattern := range []string{"*.json", "images/*.json"} {
-		files, _ := fs.Glob(os.DirFS(dir), pattern) // the pattern is well formed
-		for _, file := range files {
-			vfs.Uncache(filepath.Join(dir, file))
-		}
+func warnOfUnfinished(e *env, images []string) {
+	for _, name := range images {
+		e.log.Warn("an early image is not checked, since its upload has not ended", "image", name)
 	}
-}
-
-// findDamage reads all that a store must keep. A gc may free an image meanwhile, so it asks again before it reports a removed one.
-func findDamage(e *env, st *store.Store, dir string) ([]store.Damage, error) {
-	needed, err := neededDigests(e, st, dir)
-	if err != nil {
-		return nil, err
-	}
-	found, err := st.Verify(e.ctx, needed...)
-	if err != nil || len(found) == 0 {
-		return nil, err
-	}
-	needed, err = neededDigests(e, st, dir)
-	return slices.DeleteFunc(found, func(damage store.Damage) bool {
-		_, gone := st.Image(damage.Name)
-		return (damage.Removed || errors.Is(gone, store.ErrRemoved)) && damage.Record.Name != "" && !slices.Contains(needed, damage.Record.Digest)
-	}), err
-}
-
-// neededDigests lists the images that a VM may stand on.
-func neededDigests(e *env, st *store.Store, dir string) ([]piece.Name, error) {
-	records, err := st.Records()
-	if err != nil {
-		return nil, err
-	}
-	_, needed, err := beside.Folder{FS: vfs.OS, Dir: dir}.Check(records)
-	if err != nil {
-		e.log.Warn("checking every removed image, since any may be in use", "err", err)
-		for _, record := range records {
-			needed = append(needed, record.Digest)
-		}
-	}
-	return needed, nil
 }
 
 func (c *verifyCommand) repair(e *env, st *store.Store, damage store.Damage) error {

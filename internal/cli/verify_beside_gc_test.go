@@ -3,13 +3,13 @@ package cli
 import (
 	"bytes"
 	"io/fs"
-	"log/slog"
 	"path/filepath"
 	"sync"
 	"testing"
 
 	"swarmboot/internal/image/publish"
 	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/beside"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/platform/statefile"
 	"swarmboot/internal/platform/vfs"
@@ -43,7 +43,7 @@ func TestVerifyDoesNotMissWhatGCFreesMeanwhile(t *testing.T) {
 		must.Do(collected.Remove("old"))
 		report = must.Get(collected.Collect(t.Context(), store.Plan{Free: []string{"old"}}))
 	})
-	found := must.Get(findDamage(&env{ctx: t.Context(), log: slog.New(slog.DiscardHandler)}, checked, dir))
+	found := must.Get(beside.Folder{FS: vfs.OS, Dir: dir}.Inspect(t.Context(), checked)).Damaged
 	if len(found) > 0 || report.Freed == 0 {
 		t.Errorf("gc freed %d bytes, and verify found %+v", report.Freed, found)
 	}

@@ -2,13 +2,16 @@ package origin
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
+	"swarmboot/internal/origin/beside"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
@@ -19,8 +22,10 @@ import (
 // from any caller, asks the other members for theirs, and announces their sum to its hosts, which call if their own differs.
 
 const (
-	keysFile    = "keys.json"
-	keysVersion = 1
+	keysFile    = beside.KeysFile
+	keysVersion = beside.KeysVersion
+	// rereadPeriod is how soon a keysFile that is damaged or deleted under the member is written again.
+	rereadPeriod = 3 * time.Second
 	// pullPeriod is the pause between asking the other members. `revoke` tells all that it can reach by itself.
 	pullPeriod  = time.Second
 	pullTimeout = 3 * time.Second
@@ -40,6 +45,7 @@ type keyBook struct {
 	changed    chan struct{} // holds a token while a save is due
 	pulled     sync.Map      // the addresses of the members that have given their revocations in this run
 	announcing sync.Mutex    // held from reading the ring's sum until the roster has it
+	sealed     bool          // the store is a backup, whose seal goes with the first save
 
 	mu      sync.Mutex
 	seen    []string
@@ -85,6 +91,17 @@ func (o *Origin) openKeyBook() error {
 	record, err := statefile.ReadOrSetAside[keyRecord](o.disk, filepath.Join(o.dir, keysFile), keysVersion, o.log)
 	o.keyBook = &keyBook{changed: make(chan struct{}, 1), seen: record.Seen, members: record.MemberKeys, saved: record.Revocations}
 	o.peers.ring.Recall(record.Revocations)
+	if err != nil {
+		return err
+	}
+	seal, err := statefile.ReadOrSetAside[beside.Seal](o.disk, filepath.Join(o.dir, beside.SealFile), beside.SealVersion, o.log)
+	if !seal.Taken.IsZero() {
+		o.log.Warn("this store is a backup, so a key that was revoked since works again unless another member or a host knows better: "+
+			"check `swarmboot revoke --list`, and revoke again any that it lacks", "taken", seal.Taken)
+		o.peers.ring.Recall(seal.Revocations)
+		o.keyBook.sealed = true
+		o.keyBook.saveSoon()
+	}
 	return err
 }
 
@@ -93,6 +110,10 @@ func (o *Origin) keepKeyBook() {
 	for {
 		select {
 		case <-o.keyBook.changed:
+		case <-time.After(rereadPeriod):
+			if o.keysFileIsSound() {
+				continue
+			}
 		case <-o.ctx.Done():
 			return
 		}
@@ -100,6 +121,11 @@ func (o *Origin) keepKeyBook() {
 			o.keyBook.saveSoon()
 		}
 	}
+}
+
+func (o *Origin) keysFileIsSound() bool {
+	record, err := statefile.Read[keyRecord](o.disk, filepath.Join(o.dir, keysFile), keysVersion)
+	return (err == nil || errors.Is(err, fs.ErrNotExist)) && len(record.Revocations) == len(o.peers.ring.Revocations())
 }
 
 func (o *Origin) saveKeyBook() error {
@@ -111,6 +137,9 @@ func (o *Origin) saveKeyBook() error {
 	err := o.withRoom(func() error {
 		return statefile.Write(sharedFiles{o.disk}, filepath.Join(o.dir, keysFile), keysVersion, record)
 	})
+	if err == nil && b.sealed {
+		b.sealed = o.disk.Remove(filepath.Join(o.dir, beside.SealFile)) != nil
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if err == nil {

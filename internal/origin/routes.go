@@ -31,6 +31,7 @@ func (o *Origin) routes() http.Handler {
 	member(originapi.PathIdentify, o.unlessHung(answer(o.identify)), everyone...)
 	member(originapi.PathWatch, answer(o.giveView), everyone...)
 	member(originapi.PathRevocations, answer(o.exchangeRevocations), everyone...)
+	member(originapi.PathMoment, answer(o.giveMoment), everyone...)
 	member(originapi.PathKeyUse, answer(o.describeKeyUse), everyone...)
 	route(originapi.PathCheckIn, o.checkIn, keys.Node)
 	route(originapi.PathResolve, answer(o.resolve), everyone...)

@@ -107,7 +107,7 @@ func TestBackupsTakenUnderLoadRestoreTheFarm(t *testing.T) {
 			o.eventually("tags")
 			var latest int64
 			must.Get(fmt.Sscanf(runJSON[struct{ Image string }](o, "attach latest --vm new").Image, "rc%d", &latest))
-			if latest < before[3] && config.Witnesses == 0 || latest > after[3] {
+			if latest < before[3] || latest > after[3] {
 				t.Errorf("latest is rc%d, and was from rc%d to rc%d during the backup", latest, before[3], after[3])
 			}
 			for name := range strings.FieldsSeq(o.names()) {
@@ -168,4 +168,103 @@ func TestABackupThatCouldNotRestoreTheFarmFails(t *testing.T) {
 	o.fails("backup --store store --out b", 75, "lost its log")
 	must.Pass(t, os.MkdirAll(o.path("emptied/packs"), 0o700))
 	o.fails("backup --store emptied --out b", 75, "the store is empty")
+}
+
+func (o operator) rot(path string) {
+	data := must.Get(os.ReadFile(path))
+	data[len(data)/3] ^= 1
+	stamp := must.Get(os.Stat(path)).ModTime()
+	must.Pass(o.t, os.WriteFile(path, data, 0o644), os.Chtimes(path, stamp, stamp))
+}
+
+func TestABackupCopiesAgainAPackThatHasRottedInTheLastOne(t *testing.T) {
+	t.Parallel()
+	o := operatorOf(t, rig.Config{Hosts: 1, Origins: 1})
+	for _, n := range []string{"1", "2"} {
+		o.image("rc"+n+".raw", smallImage+n)
+		o.run("publish rc" + n + ".raw --store store --origins none --name rc" + n)
+	}
+	o.run("backup --store store --out first")
+	o.rot(must.Get(filepath.Glob(o.path("first/packs/*")))[0])
+	if second := runJSON[beside.BackedUp](o, "backup --store store --out second --reuse first"); second.Reused == 0 {
+		t.Error("the sound pack was not reused")
+	}
+	o.run("verify --origins none --store second", "2 images: 0 damaged")
+}
+
+func TestAnAttemptAtABackupGoesOnlyForABetterOne(t *testing.T) {
+	t.Parallel()
+	o := operatorOf(t, rig.Config{Hosts: 1, Origins: 1})
+	for n, store := range []string{"store", "store", "replaced"} {
+		name := fmt.Sprint("rc", n)
+		o.image(name+".raw", fmt.Sprint(smallImage, n+1))
+		o.run("publish " + name + ".raw --origins none --name " + name + " --store " + store)
+	}
+	wantLeft := func(out string, want int) {
+		t.Helper()
+		if left := must.Get(filepath.Glob(o.path(out + "*.incomplete"))); len(left) != want {
+			t.Errorf("the attempts are %v, and should be %d", left, want)
+		}
+	}
+	pack := must.Get(filepath.Glob(o.path("store/packs/*")))[0]
+	o.rot(pack)
+	for _, out := range []string{"mended", "lost", "lost", "lost"} {
+		o.fails("backup --store store --out "+out, 75, out+".incomplete")
+		wantLeft(out, 1)
+	}
+	o.says("backup --store replaced --out lost", "lost.incomplete")
+	wantLeft("lost", 1)
+	o.rot(pack)
+	o.run("backup --store store --out mended")
+	wantLeft("mended", 0)
+}
+
+func TestALostRecordComesBackWithItsLabels(t *testing.T) {
+	t.Parallel()
+	o := operatorOf(t, rig.Config{Hosts: 1, Origins: 1}).up()
+	o.image("rc.raw", smallImage+"1")
+	o.eventually("publish rc.raw --name rc --label branch=stable")
+	record := filepath.Join(o.Origins[0].Data, "images/rc.json")
+	must.Pass(t, o.Origins.Stop(), os.Remove(record))
+	o.run("backup --out b --store " + o.Origins[0].Data)
+	o.run("verify --origins none --store "+o.Origins[0].Data, "repaired")
+	for _, path := range []string{record, o.path("b/images/rc.json")} {
+		if !strings.Contains(string(must.Get(os.ReadFile(path))), "stable") {
+			t.Errorf("%s has lost the label", path)
+		}
+	}
+}
+
+func TestABackupOfADeadMemberFailsUnlessItIsToBeUnconfirmed(t *testing.T) {
+	t.Parallel()
+	o := witnessed(t, 1).up()
+	o.publish("rc", smallImage+"1")
+	backup := "backup --store " + o.Origins[1].Data + " --out "
+	o.eventually(backup + "current")
+	must.Pass(t, o.Origins[1:].Stop())
+	o.eventually("revoke leaked --force")
+	o.fails(backup+"stale", 75, "lacks the revocation of leaked")
+	o.eventually("tag rc latest")
+	o.fails(backup+"stale", 75, "lacks changes")
+	must.Pass(t, o.Members().Kill())
+	o.fails(backup+"stale", 75, "the farm has not confirmed it")
+	o.run(backup + "stale --unconfirmed")
+}
+
+func TestABackupsRevocationsOutlastDamageToOneFile(t *testing.T) {
+	t.Parallel()
+	o := operatorOf(t, rig.Config{Hosts: 1, Origins: 1})
+	o.start(o.Origins)
+	o.issue("node", "leaked")
+	o.publish("rc", smallImage+"1")
+	o.eventually("revoke leaked --force")
+	must.Pass(t, os.WriteFile(filepath.Join(o.Origins[0].Data, "keys.json"), nil, 0o644))
+	o.saves(o.Origins[0], "keys.json", "leaked")
+	o.run("backup --out b --store " + o.Origins[0].Data)
+	o.rot(o.path("b/keys.json"))
+	o.fails("verify --origins none --store b", 1, "keys.json")
+	must.Pass(t, o.Origins.Kill(), os.RemoveAll(o.Origins[0].Data), os.Rename(o.path("b"), o.Origins[0].Data))
+	o.start(o.Origins)
+	o.refuseLeakedKey(o.Origins)
+	o.logs(o.Origins[0], "revoke --list")
 }

@@ -100,6 +100,7 @@ func TestBadFilesAreRefusedByName(t *testing.T) {
 		"patience = 60":                  "patience",
 		"rack = ['a', 'b']":              "rack",
 		"rack = 2024-01-02":              "want a string",
+		"\u00a0rack = 'a'":               "U+00A0",
 		"rack =\u00a0'a'":                `rack =\u00a0`,
 		"origins = [\n":                  "line ",
 		"origins = [['a']]":              "a list holds",

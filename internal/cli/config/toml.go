@@ -19,8 +19,12 @@ func decode(saved string) (table map[string]any, err error) {
 	}
 	err = toml.Unmarshal(quoteNumbers(text), &table)
 	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := syntax.Position()
-		return nil, fmt.Errorf("line %d, %.60q: %w", line, strings.Split(string(text), "\n")[line-1], err) // quoting shows invisible characters
+		number, _ := syntax.Position()
+		line, message := strings.Split(string(text), "\n")[number-1], err.Error()
+		for i, r := range line { // the decoder takes a character's first byte for the character
+			message = strings.Replace(message, fmt.Sprintf("%#U", line[i]), fmt.Sprintf("%#U", r), 1)
+		}
+		return nil, fmt.Errorf("line %d, %.60q: %s", number, line, message) // quoting shows invisible characters
 	}
 	return table, err
 }

@@ -3,16 +3,17 @@ package store
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"swarmboot/internal/platform/vfs"
@@ -31,13 +32,14 @@ const (
 // only for as long as it takes to copy the names and the packs that have come since. See journal/backups.md.
 type Backup struct {
 	from, to *Store // neither reads the packs' tables
-	reuse    string
+	reuse    []string
+	linked   sync.Map // the sizes of the packs that are shared with those, by name
 
 	Copied, Reused atomic.Int64 // bytes
 }
 
-// NewBackup prepares to copy a store. The packs that the folder reuse has are hard-linked from there; it may be "".
-func NewBackup(from, to, reuse string) *Backup {
+// NewBackup prepares to copy a store. The packs that the folders in reuse have are hard-linked from there; any may be "".
+func NewBackup(from, to string, reuse ...string) *Backup {
 	b := &Backup{from: &Store{fs: inheriting{vfs.OS}, dir: from}, to: &Store{fs: inheriting{vfs.OS}, dir: to}, reuse: reuse}
 	b.from.content.path = b.from.path(packsDir)
 	return b
@@ -105,18 +107,65 @@ func (b *Backup) matchPacks(ctx context.Context) error {
 // addPack goes by the name, which is random and never used again.
 func (b *Backup) addPack(name string) error {
 	original, err := os.Stat(b.from.path(packsDir, name))
-	earlier, absent := os.Stat(filepath.Join(b.reuse, packsDir, name))
-	if b.reuse == "" || err != nil || absent != nil || earlier.Size() != original.Size() {
+	for _, folder := range b.reuse {
+		path := filepath.Join(folder, packsDir, name)
+		earlier, absent := os.Stat(path)
+		if folder == "" || err != nil || absent != nil || earlier.Size() != original.Size() {
+			continue
+		}
+		refused := os.Link(path, b.to.path(packsDir, name)) // as on another file system
+		if refused == nil {
+			b.linked.Store(name, earlier.Size())
+			b.Reused.Add(earlier.Size())
+			return syncFile(path) // an attempt that was killed may not have
+		}
+	}
+	return b.copyFile(packsDir, name)
+}
+
+func syncFile(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// Unshare copies those packs again that were hard-linked, and differ from the store's. It follows a check that has found damage.
+func (b *Backup) Unshare(ctx context.Context) error {
+	names, err := b.to.list(packsDir)
+	if err != nil {
+		return err
+	}
+	err = inParallel(ctx, names, func(name string) error {
+		size, isLinked := b.linked.Load(name)
+		if !isLinked {
+			return nil
+		}
+		original, err := b.from.hashPack(name)
+		shared, unreadable := b.to.hashPack(name)
+		if errors.Is(err, fs.ErrNotExist) || unreadable == nil && (err != nil || shared == original) {
+			return nil
+		}
+		b.Reused.Add(-size.(int64))
+		if err := os.Remove(b.to.path(packsDir, name)); err != nil {
+			return err
+		}
 		return b.copyFile(packsDir, name)
+	})
+	return errors.Join(err, b.to.fs.SyncDir(b.to.path(packsDir)))
+}
+
+// hashPack reads a pack's file from the device.
+func (s *Store) hashPack(name string) (xxh3.Uint128, error) {
+	file, err := openDirect(s.fs, s.path(packsDir, name))
+	if err != nil {
+		return xxh3.Uint128{}, err
 	}
-	if err := os.Link(filepath.Join(b.reuse, packsDir, name), b.to.path(packsDir, name)); err != nil {
-		return fmt.Errorf("two backups can share packs only on one file system that has hard links: %w", err)
-	}
-	for _, folder := range noteDirs {
-		_ = os.Link(filepath.Join(b.reuse, folder, name), b.to.path(folder, name)) // without them, the pack is read again
-	}
-	b.Reused.Add(earlier.Size())
-	return nil
+	defer file.Close()
+	hash := xxh3.New()
+	_, err = io.CopyBuffer(hash, io.NewSectionReader(unaligned{file}, 0, math.MaxInt64), make([]byte, windowBytes))
+	return hash.Sum128(), err
 }
 
 // CopyFiles durably copies those files in one of the store's folders whose names end in a suffix, except any that are being written.
@@ -146,8 +195,38 @@ func (b *Backup) copyFile(folder, name string) error {
 		return err
 	}
 	bytes, err := io.Copy(to, from)
+	if isDamage(err) {
+		bytes, err = salvage(to, from)
+	}
 	b.Copied.Add(bytes)
 	return errors.Join(err, to.Sync(), to.Close())
+}
+
+// salvage copies a file with zeros for the blocks that cannot be read. A pack keeps a bad sector even after its piece has got
+// a new copy in another, and only the check of the whole backup can tell whether anything is lost.
+func salvage(to, from *os.File) (bytes int64, _ error) {
+	info, err := from.Stat()
+	if err != nil {
+		return 0, err
+	}
+	direct, err := openDirect(vfs.OS, from.Name()) // through the page cache, a bad sector fails its neighbours too
+	if err != nil {
+		return 0, err
+	}
+	defer direct.Close()
+	block := make([]byte, directAlignment)
+	for offset := int64(0); offset < info.Size(); offset += directAlignment {
+		block = block[:min(directAlignment, info.Size()-offset)]
+		n, err := unaligned{direct}.ReadAt(block, offset)
+		if err != nil && !isDamage(err) {
+			return 0, err
+		}
+		clear(block[n:])
+		if _, err := to.WriteAt(block, offset); err != nil {
+			return 0, err
+		}
+	}
+	return info.Size(), nil
 }
 
 func inParallel(ctx context.Context, names []string, do func(name string) error) error {
@@ -159,19 +238,4 @@ func inParallel(ctx context.Context, names []string, do func(name string) error)
 		}
 	}
 	return errors.Join(all.Wait(), ctx.Err())
-}
-
-// ScrubDue scrubs every pack that is due, at full speed. Missing then knows of any damage in them.
-func (s *Store) ScrubDue(ctx context.Context) error {
-	unpaced := func(ctx context.Context, _ int) error { return ctx.Err() }
-	due, err := s.NewScrubber(unpaced).Due()
-	all, ctx := errgroup.WithContext(ctx)
-	all.SetLimit(max(2, runtime.GOMAXPROCS(0)/2)) // leaves cores for the origin
-	for _, job := range due {
-		all.Go(func() error {
-			_, err := s.NewScrubber(unpaced).Scrub(ctx, job)
-			return err
-		})
-	}
-	return errors.Join(err, all.Wait())
 }

@@ -1,6 +1,7 @@
 package beside
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,21 +10,17 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
+	"time"
 
 	"swarmboot/internal/image/store"
-	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/council"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/statefile"
 	"swarmboot/internal/platform/vfs"
 )
 
-const (
-	// incompleteSuffix ends a backup's name until it has been checked.
-	incompleteSuffix = ".incomplete"
-	profilesDir      = "profiles"
-	keysFile         = "keys.json"
-)
+const profilesDir = "profiles"
 
 // BackedUp describes a backup.
 type BackedUp struct {
@@ -31,41 +28,82 @@ type BackedUp struct {
 	Images int    `json:"images"` // that are not removed
 	Copied int64  `json:"copied_bytes"`
 	Reused int64  `json:"reused_bytes"`
+	// Unfinished names the early images whose upload had not ended. The backup has their names, and what had arrived.
+	Unfinished []string `json:"unfinished,omitempty"`
+	// Kept lists the earlier attempts that have something which this backup lacks.
+	Kept []string `json:"kept,omitempty"`
 }
 
+func copyIn(dir string) Folder { return Folder{FS: vfs.OS, Dir: dir, isCopy: true} }
+
 // BackUp copies a store, whose origin may be busy, to the new folder out. That is then a store with the catalogue of one moment,
-// and every image in that catalogue whole. It shares packs with the earlier backup reuse, which may be "" and is not changed.
-func BackUp(ctx context.Context, dir, out, reuse string) (BackedUp, error) {
-	out = filepath.Clean(out)
+// and every image in that catalogue whole. It has all that the farm had confirmed before the call, unless ask is nil.
+// It shares packs with the earlier backup reuse, which may be "" and is not changed.
+func BackUp(ctx context.Context, dir, out, reuse string, ask AskFarm) (BackedUp, error) {
+	done, err := backUp(ctx, dir, filepath.Clean(out), reuse, ask)
+	if err != nil && ctx.Err() != nil {
+		err = retry.Later(errors.New("the backup was interrupted: run it again"))
+	}
+	return done, err
+}
+
+func backUp(ctx context.Context, dir, out, reuse string, ask AskFarm) (BackedUp, error) {
 	if err := checkFolders(dir, out, reuse); err != nil {
 		return BackedUp{}, err
 	}
-	work := out + incompleteSuffix
-	release, err := claimEmpty(work, dir, reuse)
+	tried, err := claimAttempts(out, dir, reuse)
 	if err != nil {
 		return BackedUp{}, err
 	}
-	defer release()
-	backup := store.NewBackup(dir, work, reuse)
-	err = backup.Take(ctx, func() error {
+	defer tried.release()
+	began, work := time.Now().UTC(), copyIn(tried.work)
+	moment, unconfirmed := Folder{FS: vfs.OS, Dir: dir}.awaitMoment(ctx, ask) // a copy is worth having even so
+	backup := store.NewBackup(dir, work.Dir, append([]string{reuse}, tried.earlier...)...)
+	if err := work.copyFrom(ctx, backup, dir, began); err != nil {
+		return BackedUp{}, errors.Join(err, os.RemoveAll(work.Dir)) // It is of no use, and may have filled the disk.
+	}
+	done, flaws, err := work.checkWhole(ctx)
+	if errors.Is(flaws, store.ErrIncomplete) && backup.Reused.Load() > 0 {
+		err = backup.Unshare(ctx)
+		if err == nil {
+			done, flaws, err = work.checkWhole(ctx)
+		}
+	}
+	if err != nil {
+		return BackedUp{}, err
+	}
+	if flaws := errors.Join(flaws, unconfirmed, work.checkReached(moment)); flaws != nil {
+		folder, err := tried.keepFailed(ctx)
+		return BackedUp{}, retry.Later(errors.Join(fmt.Errorf("the copy is not whole, and what could be saved is in %s: %w", folder, flaws), err))
+	}
+	tried.prune(ctx)
+	if err := os.Rename(work.Dir, out); err != nil {
+		return BackedUp{}, err
+	}
+	done.Out, done.Copied, done.Reused, done.Kept = out, backup.Copied.Load(), backup.Reused.Load(), tried.earlier
+	return done, vfs.OS.SyncDir(filepath.Dir(out))
+}
+
+// copyFrom fills the folder. What is damaged in the store is copied as it is, and the check tells of it.
+func (f Folder) copyFrom(ctx context.Context, backup *store.Backup, dir string, began time.Time) error {
+	err := backup.Take(ctx, func() error {
 		if err := backup.CopyFiles(ctx, "", ".json"); err != nil {
 			return err
 		}
-		return council.CopyLog(vfs.OS, dir, work) // its two files may just have been caught at different ages
+		err := council.CopyLog(vfs.OS, dir, f.Dir) // its two files may just have been caught at different ages
+		if errors.Is(err, statefile.ErrDamaged) || errors.Is(err, syscall.EIO) {
+			return nil
+		}
+		return err
 	})
-	if err == nil {
-		err = copyProfiles(ctx, backup, dir)
-	}
 	if err != nil {
-		return BackedUp{}, errors.Join(err, os.RemoveAll(work)) // It is of no use, and may have filled the disk.
+		return err
 	}
-	images, err := Folder{FS: vfs.OS, Dir: work}.checkWhole(ctx)
-	if err != nil {
-		return BackedUp{}, err
-	} else if err := os.Rename(work, out); err != nil {
-		return BackedUp{}, err
-	}
-	return BackedUp{out, images, backup.Copied.Load(), backup.Reused.Load()}, vfs.OS.SyncDir(filepath.Dir(out))
+	path := filepath.Join(f.Dir, SealFile)
+	seal, _ := statefile.Read[Seal](f.FS, path, SealVersion) // a copy of a backup is as old as that
+	seal.Taken = cmp.Or(seal.Taken, began)
+	seal.Revocations, _ = f.revocations()
+	return errors.Join(statefile.WriteWithMode(f.FS, path, SealVersion, seal, 0o644), copyProfiles(ctx, backup, dir))
 }
 
 func checkFolders(dir, out, reuse string) error {
@@ -100,26 +138,6 @@ func isWithin(folder, top string) bool {
 	return err == nil && !sameFolder(folder, parent) && isWithin(parent, top)
 }
 
-// claimEmpty locks a folder, and deletes what an earlier attempt left in it. It refuses one that is among the sources, or is no store.
-func claimEmpty(work string, sources ...string) (release func(), err error) {
-	left, _ := os.ReadDir(work) // Claim reports a folder that cannot be read
-	isWork := func(source string) bool { return sameFolder(source, work) }
-	if len(left) > 0 && (store.CheckExists(vfs.OS, work) != nil || slices.ContainsFunc(sources, isWork)) || store.Claimed(vfs.OS, work) {
-		return nil, fmt.Errorf("the backup would be made in %s, which is in use: give it another name", work)
-	}
-	release, err = store.Claim(vfs.OS, work)
-	if err != nil {
-		return nil, err
-	}
-	for _, entry := range left {
-		if err := os.RemoveAll(filepath.Join(work, entry.Name())); err != nil {
-			release()
-			return nil, err
-		}
-	}
-	return release, nil
-}
-
 // copyProfiles needs no particular moment, since each file stands alone and only saves time.
 func copyProfiles(ctx context.Context, backup *store.Backup, dir string) error {
 	images, err := os.ReadDir(filepath.Join(dir, profilesDir))
@@ -134,49 +152,40 @@ func copyProfiles(ctx context.Context, backup *store.Backup, dir string) error {
 	return err
 }
 
-// checkWhole reads a backup's new packs from the device, and fails unless it has each image that a restored origin must have.
-// It returns how many of those are live.
-func (f Folder) checkWhole(ctx context.Context) (images int, err error) {
-	s, err := f.read()
-	if errors.Is(err, catalog.ErrHistoryLost) && !s.hasLog {
-		return 0, retry.Later(fmt.Errorf("%s has no tags, since the store has lost its log: let another member refill it, or back up another origin", f.Dir))
-	} else if err != nil && !errors.Is(err, catalog.ErrHistoryLost) {
-		return 0, err
-	} else if _, err := statefile.Read[struct{}](f.FS, filepath.Join(f.Dir, keysFile), 1); errors.Is(err, statefile.ErrDamaged) {
-		return 0, retry.Later(fmt.Errorf("%s has no revocations, since the store's %s is damaged: restart its origin, which then learns them again", f.Dir, keysFile))
-	}
-	for _, entry := range s.pending { // a restored farm commits these
-		s.Apply(0, entry)
-	}
+// checkWhole reads a copy from the device. Its flaws are what a restored origin would lack.
+func (f Folder) checkWhole(ctx context.Context) (done BackedUp, flaws, err error) {
 	st, err := store.Open(f.FS, f.Dir)
 	if err != nil {
-		return 0, err
+		return done, nil, err
 	}
 	defer st.Close()
-	records, err := st.Records()
-	if err := errors.Join(err, st.ScrubDue(ctx)); err != nil {
-		return 0, err
+	found, err := f.Inspect(ctx, st)
+	if err != nil {
+		return done, nil, err
 	}
-	s.Shelve(records)
-	held, unrecorded := s.Live()
-	spared, _ := s.Spared()
-	proposed, _ := s.Strays()
-	var lacking []string
-	for _, image := range slices.Concat(held, unrecorded, spared, proposed) {
-		// Restore walks the image, and writes the record of one whose name was bound a moment before the copy.
-		if err := errors.Join(st.Restore(image), ctx.Err()); errors.Is(err, store.ErrIncomplete) || errors.Is(err, store.ErrTaken) {
-			lacking = append(lacking, image.Name)
+	flaws, done.Unfinished = found.Files, found.Unfinished
+	for _, image := range found.Unrecorded { // as when its name was bound a moment before the copy
+		if err := st.Restore(image.Record); errors.Is(err, store.ErrTaken) {
+			found.Damaged = append(found.Damaged, image)
 		} else if err != nil {
-			return 0, err
+			return done, nil, err
 		}
 	}
-	if len(lacking) > 0 {
-		return 0, retry.Later(fmt.Errorf("%s has all but these images: %s. If the origin is still copying them, try again. "+
-			"Otherwise run `swarmboot verify` on the store, and leave out any --reuse", f.Dir, strings.Join(lacking, ", ")))
+	if len(found.Damaged) > 0 {
+		var names []string
+		for _, image := range found.Damaged {
+			names = append(names, image.Name)
+		}
+		flaws = errors.Join(flaws, fmt.Errorf("it has all but these images: %s, which are %w. If the origin is still copying them, try again. "+
+			"Otherwise run `swarmboot verify` on the store", strings.Join(names, ", "), store.ErrIncomplete))
 	}
-	images = len(held) + len(unrecorded) + len(proposed)
-	if images == 0 && s.Farm() == "" {
-		return 0, retry.Later(errors.New("the store is empty, and of no farm yet: if its origin has still to catch up, try again, or back up another origin"))
+	images, err := st.Images()
+	s, _ := f.read() // Inspect has told of any failure
+	s.settle()
+	removed := s.Removed()
+	done.Images = len(slices.DeleteFunc(images, func(r store.Record) bool { _, is := slices.BinarySearch(removed, r.Name); return is }))
+	if flaws == nil && done.Images == 0 && s.Farm() == "" {
+		flaws = errors.New("the store is empty, and of no farm yet: if its origin has still to catch up, try again, or back up another origin")
 	}
-	return images, nil
+	return done, flaws, err
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"time"
 
@@ -33,6 +34,8 @@ type Folder struct {
 	Dir string
 	// Origins are those that the operator has named, if any.
 	Origins []string
+
+	isCopy bool // a backup that is being made
 }
 
 // saved is what a folder says of its farm.
@@ -40,16 +43,30 @@ type saved struct {
 	*catalog.Catalog
 	hasLog  bool
 	members int
+	addrs   []string // the members', unless there is only one
 	pending [][]byte
+}
+
+// settle applies the entries that the log may yet commit.
+func (s saved) settle() {
+	for _, entry := range s.pending {
+		s.Apply(0, entry)
+	}
 }
 
 func (f Folder) read() (s saved, err error) {
 	s.Catalog = catalog.New(time.Now)
 	seats, pending, err := council.Load(f.FS, f.Dir, s.Catalog)
 	if errors.Is(err, fs.ErrNotExist) {
-		s.members, err = f.found(s.Catalog)
+		s.addrs, err = f.found(s.Catalog)
+		s.members = len(s.addrs)
 	} else {
 		s.hasLog, s.members, s.pending = true, max(len(seats), len(s.Summary().Members)), pending
+		s.addrs = slices.Collect(maps.Keys(s.Summary().Members))
+		for _, seat := range seats {
+			s.addrs = append(s.addrs, seat.Addr)
+		}
+		s.addrs = slices.DeleteFunc(s.addrs, func(addr string) bool { return addr == "" })
 	}
 	if err != nil {
 		return s, fmt.Errorf("reading the store's catalogue: %w", err)
@@ -57,22 +74,22 @@ func (f Folder) read() (s saved, err error) {
 	return s, s.CheckHistory()
 }
 
-// found gives a catalogue what the folder alone would found, and returns how many origins the folder knows of.
-func (f Folder) found(c *catalog.Catalog) (members int, err error) {
+// found gives a catalogue what the folder alone would found, and returns the origins that the folder knows of.
+func (f Folder) found(c *catalog.Catalog) (origins []string, err error) {
 	st, err := store.Open(f.FS, f.Dir)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	defer st.Close()
 	seed, err := catalog.ReadSeed(f.FS, f.Dir, st)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	snapshot, err := catalog.Found(nil, map[string][]byte{"": seed.Encode()})
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	return len(seed.Peers()), c.Restore(snapshot)
+	return seed.Peers(), c.Restore(snapshot)
 }
 
 // readToBind also applies the entries that the log may yet commit, and fails unless the log could take a proposal.
@@ -81,9 +98,7 @@ func (f Folder) readToBind() (saved, error) {
 	if err != nil {
 		return s, err
 	}
-	for _, entry := range s.pending {
-		s.Apply(0, entry)
-	}
+	s.settle()
 	named := len(slices.Compact(slices.Sorted(slices.Values(f.Origins))))
 	if max(named, s.members) > 1 && (!s.hasLog || named > s.members || !store.Claimed(f.FS, f.Dir)) {
 		return s, retry.Later(fmt.Errorf("only the farm's log can say whether a name is free, and no origin of that farm runs on %s: "+

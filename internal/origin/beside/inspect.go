@@ -1,0 +1,149 @@
+package beside
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/platform/vfs"
+)
+
+// Findings is what a store lacks of all that a farm would need, if it were restored from that store alone.
+type Findings struct {
+	// Damaged images lack pieces, or have a record that neither the store nor its log can supply.
+	Damaged []store.Damage
+	// Unrecorded images are whole, and lack only the record that their Damage has.
+	Unrecorded []store.Damage
+	// Unfinished names the early images whose upload has not ended. No store owes their pieces.
+	Unfinished []string
+	// Files is what is wrong with the log and the revocations, which only another member or a backup can replace.
+	Files error
+}
+
+// Inspect reads the folder from its device. It is the one check of `verify` and `backup`. An origin may be at work in the folder.
+func (f Folder) Inspect(ctx context.Context, st *store.Store) (Findings, error) {
+	f.uncacheRecords()
+	before, err := f.owed(st)
+	if err != nil {
+		return Findings{}, err
+	}
+	_, keysErr := f.revocations()
+	found := Findings{Unfinished: before.unfinished, Files: errors.Join(before.logErr, keysErr)}
+	found.Damaged, err = st.Verify(ctx, before.removed...)
+	if err != nil {
+		return Findings{}, err
+	}
+	for _, record := range before.unrecorded {
+		if err := found.addUnrecorded(ctx, st, record); err != nil {
+			return Findings{}, err
+		}
+	}
+	for i, damage := range found.Damaged {
+		if name := before.trash[damage.Record.Digest]; damage.Removed && name != "" {
+			found.Damaged[i].Name = name
+		}
+	}
+	if len(found.Damaged) == 0 {
+		return found, nil
+	}
+	after, err := f.owed(st) // a gc may have freed an image meanwhile
+	found.Damaged = slices.DeleteFunc(found.Damaged, func(damage store.Damage) bool {
+		return damage.Record.Name != "" && !after.live[damage.Name] && !slices.Contains(after.removed, damage.Record.Digest)
+	})
+	return found, err
+}
+
+// addUnrecorded reads a live image that only the log describes.
+func (found *Findings) addUnrecorded(ctx context.Context, st *store.Store, record store.Record) error {
+	pieces, err := st.Damaged(ctx, record)
+	if err != nil {
+		return err
+	}
+	damage := store.Damage{Name: record.Name, Record: record, Pieces: pieces, Reason: "the catalogue lists it, and the store has no record of it"}
+	if _, err := st.Image(record.Name); err != nil && !errors.Is(err, store.ErrNotFound) {
+		damage.Reason = err.Error()
+	}
+	// If a VM stands on it, the store has taken it for a removed image, which it knows only by its digest.
+	found.Damaged = slices.DeleteFunc(found.Damaged, func(d store.Damage) bool { return d.Name == record.Name || d.Name == record.Digest.String() })
+	if len(pieces) > 0 {
+		found.Damaged = append(found.Damaged, damage)
+	} else {
+		found.Unrecorded = append(found.Unrecorded, damage)
+	}
+	return nil
+}
+
+// debts is what a store must hold at one moment.
+type debts struct {
+	live       map[string]bool       // by name, proposals included
+	unrecorded []store.Record        // those of them that have no sound record
+	removed    []piece.Name          // the digests that a disk may stand on
+	trash      map[piece.Name]string // the names of removed images that have no record
+	unfinished []string
+	logErr     error
+}
+
+// owed also goes by the entries that the log may yet commit, as a restored farm would.
+func (f Folder) owed(st *store.Store) (debts, error) {
+	s, logErr := f.read()
+	records, err := st.Records()
+	d := debts{live: map[string]bool{}, trash: map[piece.Name]string{}}
+	if logErr != nil {
+		d.logErr = explainLog(s, logErr)
+		for _, record := range records { // any may be in use
+			d.removed = append(d.removed, record.Digest)
+		}
+		return d, err
+	}
+	s.Shelve(records)
+	_, committed := s.Live()
+	s.settle()
+	held, unheld := s.Live()
+	proposed, conflicting := s.Strays()
+	for _, record := range slices.Concat(held, unheld, proposed, conflicting) {
+		d.live[record.Name] = true
+	}
+	spared, unheldSpared := s.Spared()
+	d.removed = s.Uses()
+	for _, record := range slices.Concat(unheld, unheldSpared) {
+		switch {
+		case s.NeverSafe(record.Name):
+			d.removed = slices.DeleteFunc(d.removed, func(digest piece.Name) bool { return digest == record.Digest })
+			if d.live[record.Name] {
+				d.unfinished = append(d.unfinished, record.Name)
+			}
+		case !d.live[record.Name]:
+			spared, d.trash[record.Digest] = append(spared, record), record.Name
+		case f.isCopy || slices.Contains(committed, record): // in a store, a record would propose a name that the log may yet drop
+			d.unrecorded = append(d.unrecorded, s.WithProvenance(record))
+		}
+	}
+	for _, record := range spared {
+		d.removed = append(d.removed, record.Digest)
+	}
+	return d, err
+}
+
+func explainLog(s saved, err error) error {
+	if errors.Is(err, catalog.ErrHistoryLost) && !s.hasLog {
+		err = fmt.Errorf("it has lost its log, and so its tags: %w", err)
+	}
+	return fmt.Errorf("the store's catalogue needs `swarmboot images --check` while its origin still runs, or another origin's, or a backup: %w", err)
+}
+
+// uncacheRecords makes the catalogue's files and the images' records be read as the next boot would read them.
+func (f Folder) uncacheRecords() {
+	for _, pattern := range []string{"*.json", "images/*.json"} {
+		files, _ := fs.Glob(os.DirFS(f.Dir), pattern) // the pattern is well formed
+		for _, file := range files {
+			vfs.Uncache(filepath.Join(f.Dir, file))
+		}
+	}
+}
