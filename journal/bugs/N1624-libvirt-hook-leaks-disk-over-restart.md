@@ -1,0 +1,25 @@
+# N1624: a domain that stops during the node's restart leaves its disk
+
+## Who found it
+
+A model tester of jobs.
+
+## How it showed
+
+The disk stayed for ever, so `drain` never ended, and no other domain with that socket started.
+
+## Cause
+
+The hook called `detach` once, and libvirt ignores a failure of its `release` step.
+
+## Fix
+
+The hook's `attach` and `detach` wait for a restarting node as `run` does, with the same code.
+
+## Cost
+
+While the node is down, starting or stopping such a domain takes 15 s longer.
+
+## Test
+
+`test/known/fixed/n1624-*.sh`.
