@@ -73,12 +73,9 @@ func TestTheKnownIssuesAreThoseWithAScript(t *testing.T) {
 
 func TestEachKnownBugStillShows(t *testing.T) {
 	eachScript(t, slices.DeleteFunc(scripts(), showsSometimes), func(t *testing.T, script string) {
-		for range tries {
-			if bugShows(t, script) {
-				return
-			}
+		if !bugShows(t, script, tries) {
+			t.Errorf("%s is gone: give it a file in journal/bugs, move %s to fixed, and remove its known issue", idOf(script), script)
 		}
-		t.Errorf("%s is gone: give it a test of its own and a file in journal/bugs, and remove %s and its known issue", idOf(script), script)
 	})
 }
 
@@ -87,7 +84,7 @@ func TestBugsThatShowOnlySometimes(t *testing.T) {
 		t.Skip("run with -sometimes before a release")
 	}
 	eachScript(t, slices.DeleteFunc(scripts(), func(script string) bool { return !showsSometimes(script) }), func(t *testing.T, script string) {
-		if !bugShows(t, script) {
+		if !bugShows(t, script, 1) {
 			t.Skip("it did not show this time, and may be gone")
 		}
 	})
@@ -122,14 +119,25 @@ func hasLine(script, line string) bool {
 
 func showsSometimes(script string) bool { return hasLine(script, sometimes) }
 
-// bugShows runs an open bug's script once.
-func bugShows(t *testing.T, script string) bool {
-	code, out := run(t, script)
-	if code != 0 && code != 1 {
-		t.Skipf("it could not be set up here (exit code %d):\n%s", code, out)
+// bugShows runs an open bug's script until it shows the bug, or has passed so many times.
+// The test ends if the script can never be set up, since it would otherwise watch nothing.
+func bugShows(t *testing.T, script string, passes int) bool {
+	for unset := 0; passes > 0; {
+		code, out := run(t, script)
+		t.Logf("exit code %d:\n%s", code, out)
+		switch code {
+		case 0:
+			passes--
+		case 1:
+			return true
+		default:
+			unset++
+			if unset == tries {
+				rigtest.SkipOutsideCI(t, "it could not be set up here")
+			}
+		}
 	}
-	t.Logf("exit code %d:\n%s", code, out)
-	return code == 1
+	return false
 }
 
 // places limits how many scripts run together. A script mostly waits, and has two cores for its bursts.
