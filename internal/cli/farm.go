@@ -16,7 +16,7 @@ type farmCommand struct {
 
 // watch returns the fullest of the origins' views.
 func (f farmFlags) watch(e *env, query originapi.WatchQuery) (dashboard.Farm, error) {
-	client, err := f.connect("")
+	client, err := f.consult(e.ctx)
 	if err != nil {
 		return dashboard.Farm{}, err
 	}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 
 	"swarmboot/internal/origin/originapi"
@@ -33,4 +34,13 @@ func (f farmFlags) connect(as keys.Role) (*originapi.Client, error) {
 		return nil, err
 	}
 	return originapi.NewClient(f.Origins, ring, role)
+}
+
+// consult is connect for a command that only reads the farm. The client refuses an origin whose key another knows to be revoked.
+func (f farmFlags) consult(ctx context.Context) (*originapi.Client, error) {
+	client, err := f.connect("")
+	if err == nil {
+		client.LearnRevocations(ctx)
+	}
+	return client, err
 }

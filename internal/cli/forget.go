@@ -46,6 +46,7 @@ func (c *forgetCommand) Run(e *env) error {
 		}
 		return e.printChange(struct{}{}, func(w io.Writer) {
 			fmt.Fprintln(w, "the farm goes on from the history that it has: check every tag with `swarmboot tags`, and publish any lost image again")
+			fmt.Fprintln(w, "it may also have forgotten revoked keys: check `swarmboot revoke --list`, and revoke again any that it lacks")
 		})
 	}
 	was, err := client.Forget(e.ctx, c.Addr, c.Force)

@@ -22,7 +22,7 @@ func (c *hostsCommand) Validate() (err error) {
 }
 
 func (c *hostsCommand) Run(e *env) error {
-	client, err := c.Farm.connect("")
+	client, err := c.Farm.consult(e.ctx)
 	if err != nil {
 		return err
 	}

@@ -56,7 +56,7 @@ func (c *imagesCommand) Run(e *env) error {
 }
 
 func (c *imagesCommand) check(e *env) error {
-	client, err := c.Farm.connect("")
+	client, err := c.Farm.consult(e.ctx)
 	if err != nil {
 		return err
 	}
@@ -97,7 +97,7 @@ func printImages(e *env, all originapi.Overview) error {
 
 // showOverview shows what the origins that answer know, and fails if any does not.
 func showOverview(e *env, flags farmFlags, show func(*originapi.Client, originapi.Overview) error) error {
-	client, err := flags.connect("")
+	client, err := flags.consult(e.ctx)
 	if err != nil {
 		return err
 	}

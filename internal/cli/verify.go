@@ -102,5 +102,8 @@ func (c *verifyCommand) repair(e *env, st *store.Store, damage store.Damage) err
 		return errors.New(err.Error()) // the exit code tells of the damage, not of the flags
 	}
 	defer client.Close()
+	if damage.Record.Name == "" { // pieces prove themselves, and a record does not
+		client.LearnRevocations(e.ctx)
+	}
 	return client.Repair(e.ctx, st, damage)
 }

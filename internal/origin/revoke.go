@@ -150,11 +150,14 @@ func (o *Origin) saveKeyBook() error {
 	return err
 }
 
+// revokedMemberKeys leaves out only the labels that are known from other roles, since a member on a new disk has seen no key.
 func (o *Origin) revokedMemberKeys() []keys.Revocation {
 	o.keyBook.mu.Lock()
-	names := o.keyBook.members
+	seen, members := o.keyBook.seen, o.keyBook.members
 	o.keyBook.mu.Unlock()
-	return slices.DeleteFunc(o.peers.ring.Revocations(), func(v keys.Revocation) bool { return !slices.Contains(names, v.Name) })
+	return slices.DeleteFunc(o.peers.ring.Revocations(), func(v keys.Revocation) bool {
+		return slices.Contains(seen, v.Name) && !slices.Contains(members, v.Name)
+	})
 }
 
 func (o *Origin) announceRevocations() {
@@ -169,9 +172,10 @@ func (o *Origin) spreadRevocations() {
 	o.keyBook.saveSoon()
 }
 
-func (o *Origin) exchangeRevocations(_ *http.Request, offer originapi.RevocationOffer) ([]keys.Revocation, error) {
+func (o *Origin) exchangeRevocations(r *http.Request, offer originapi.RevocationOffer) ([]keys.Revocation, error) {
 	ring := o.peers.ring
-	if ring.Learn(offer.Revocations) {
+	for _, v := range ring.LearnQuietly(offer.Revocations) {
+		o.audit(r.Context(), "a key is revoked", "label", v.Name, "farm", v.FarmID())
 		o.spreadRevocations()
 	}
 	if offer.Sum == ring.RevocationSum() {
@@ -194,6 +198,7 @@ func (o *Origin) pullRevocations(ctx context.Context, member string, over *origi
 }
 
 func (o *Origin) pullAllRevocations() error {
+	o.announceRevocations() // a new key file may have changed which of them count
 	_, _ = originapi.AtOnce(o.otherMembers(), func(member string) (any, error) {
 		return nil, o.pullRevocations(o.ctx, member, o.peers.control(member))
 	})

@@ -173,7 +173,13 @@ func TestARevocationOutlastsRestartsAndRestores(t *testing.T) {
 		restores = append(restores, o.backUp(m))
 	}
 	o.start(o.Origins[:1]) // which is no majority
-	o.eventually("revoke leaked --force", "not confirmed", o.Origins[1].Addr)
+	o.until("revoke says that one copy is too few", func() bool {
+		_, err := o.try("revoke leaked --force")
+		if err == nil {
+			t.Fatal("revoke has succeeded with one copy")
+		}
+		return exitCodeOf(err) == 75 && strings.Contains(err.Error(), "lost with one disk") && strings.Contains(err.Error(), o.Origins[1].Addr)
+	})
 	o.saves(o.Hosts[0], "revoked.json", "leaked")
 
 	for _, alone := range []*rig.Machine{o.Hosts[0], o.Origins[0]} {
@@ -183,6 +189,7 @@ func TestARevocationOutlastsRestartsAndRestores(t *testing.T) {
 	}
 	o.start(o.Members())
 	o.refuseLeakedKey(o.Members())
+	o.eventually("revoke leaked", "revoked leaked for good")
 
 	for _, restore := range restores {
 		restore()
@@ -335,5 +342,32 @@ func TestAPublishSendsNothingToARevokedOrigin(t *testing.T) {
 	o.eventually("publish rc2.raw --name rc2 --min-origins 1 --json", `"copies":1`)
 	if packs() > before {
 		t.Error("the revoked origin has been sent pieces")
+	}
+}
+
+func TestAHostThatHasLeftStillHearsOfRevocations(t *testing.T) {
+	t.Parallel()
+	o := operatorOf(t, rig.Config{Hosts: 1, Origins: 1}).up()
+	o.issue("node", "leaked")
+	o.eventually("drain --leave " + o.Hosts[0].Addr)
+	o.originsCount(0)
+	o.eventually("revoke leaked --force")
+	o.refuseLeakedKey(o.Hosts)
+}
+
+func TestCommandsLearnOfARevokedOriginFromOneThatNeverMetIt(t *testing.T) {
+	t.Parallel()
+	o := witnessed(t, 1)
+	o.issue("origin", "spare")
+	o.up().publish("rc", smallImage+"1")
+	must.Pass(t, o.Origins[:1].Stop())
+	o.eventually("revoke spare --force")
+	o.giveKey("spare.key", o.Origins[:1])
+	o.start(o.Origins[:1])
+	for _, line := range []string{"images", "tags", "gc"} {
+		o.until(line+" refuses that origin", func() bool {
+			_, err := o.try(line)
+			return exitCodeOf(err) == 75 && strings.Contains(err.Error(), "the other side's key spare has been revoked")
+		})
 	}
 }

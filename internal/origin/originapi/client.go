@@ -118,6 +118,9 @@ func briefly(ctx context.Context, origins ...string) (context.Context, context.C
 
 // dial makes a connection that Close ends, whether or not net/http thinks it idle.
 func (c *Client) dial(ctx context.Context, _, addr string) (net.Conn, error) {
+	if err := c.ring.CheckLive(); err != nil { // or an origin that is down would make this look like an outage, which may pass
+		return nil, fmt.Errorf("%w: this side's key %w", keys.ErrWrongKey, err)
+	}
 	raw, err := gate.Dial(ctx, addr)
 	if err != nil {
 		return nil, err
@@ -125,11 +128,12 @@ func (c *Client) dial(ctx context.Context, _, addr string) (net.Conn, error) {
 	conn := tls.Client(ownedConn{raw, context.AfterFunc(c.life, func() { raw.Close() })}, c.transport.TLSClientConfig)
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
+	watch := c.ring.Watcher()
 	if err := conn.HandshakeContext(ctx); err != nil {
 		conn.Close()
 		return nil, fmt.Errorf("TLS handshake: %w", err)
 	}
-	c.ring.Watch(conn)
+	watch(conn)
 	return conn, nil
 }
 

@@ -181,9 +181,11 @@ func (f *following) checkIn(ctx context.Context, origin string, returning bool, 
 	if err := ledger.ReadyToSpeak(); err != nil {
 		return err
 	}
+	trust := f.client.ring.Trust()
 	roster, sums := f.roster()
 	hello := f.hello(origin, returning, sums)
 	if hello.Caller.Left {
+		_ = f.shareRevocations(ctx, origin, nil) // It still answers peers. The next try repeats this.
 		return catalog.ErrLeft
 	}
 	var sender sync.WaitGroup
@@ -216,6 +218,7 @@ func (f *following) checkIn(ctx context.Context, origin string, returning bool, 
 		defer pulses.Close()
 		f.sendPulses(ctx, json.NewEncoder(pulses), hello.Caller.ID, told, f.client.reportDue(origin), replies)
 	})
+	sender.Go(func() { f.awaitNewTrust(ctx, trust); cancel() })
 	var tried revocationSums
 	var bulletin catalog.Bulletin
 	for {

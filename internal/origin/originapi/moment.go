@@ -24,12 +24,3 @@ func (c *Client) Moment(ctx context.Context) (Moment, error) {
 	receipts, err := askAny[catalog.Receipt](ctx, c, PathMoment, nil, grace{})
 	return Moment{slices.Collect(maps.Values(receipts)), c.ring.Revocations()}, err
 }
-
-// LearnRevocations is for a command, which keeps none, before it takes an origin's word. A revoked origin may be the first
-// to answer, so it waits for the others too.
-func (c *Client) LearnRevocations(ctx context.Context) {
-	lists, _ := askAny[[]keys.Revocation](ctx, c, PathRevocations, RevocationOffer{}, grace{quorumGrace, true}) // the command itself meets any failure
-	for _, list := range lists {
-		c.ring.LearnQuietly(list)
-	}
-}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"swarmboot/internal/platform/gate"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 )
@@ -23,6 +24,10 @@ const (
 	// revokeTimeout is how long Revoke waits for members and hosts to confirm.
 	revokeTimeout = 5 * time.Second
 	revokePause   = 25 * time.Millisecond
+	// learnTimeout bounds what LearnRevocations adds to a command that no origin answers.
+	learnTimeout = 3 * time.Second
+	// durableCopies outlast the loss of any one member's disk.
+	durableCopies = 2
 )
 
 // RevocationOffer is one side of an exchange, after which both sides have the union.
@@ -62,6 +67,18 @@ func (c *Client) PullRevocations(ctx context.Context) (learned bool, err error) 
 	return c.exchangeRevocations(ctx, c.origins[0], nil)
 }
 
+// LearnRevocations is for a command, which keeps none, before it takes an origin's word. A revoked origin may be the first
+// to answer, so it waits for the others too.
+func (c *Client) LearnRevocations(ctx context.Context) {
+	gate.Learn(ctx, c.origins...)
+	ctx, cancel := context.WithTimeout(ctx, learnTimeout)
+	defer cancel()
+	lists, _ := askAny[[]keys.Revocation](ctx, c, PathRevocations, RevocationOffer{Sum: c.ring.RevocationSum()}, grace{quorumGrace, true}) // the command itself meets any failure
+	for _, list := range lists {
+		c.ring.LearnQuietly(list)
+	}
+}
+
 // revocationSums are a host's and an origin's.
 type revocationSums struct{ host, origin string }
 
@@ -74,9 +91,21 @@ func (f *following) matchRevocations(ctx context.Context, origin, announced stri
 		return nil
 	}
 	*tried = sums
+	return f.shareRevocations(ctx, origin, ring.Revocations())
+}
+
+// awaitNewTrust returns when ctx ends, or when the host's key trusts other farms. The host then checks in anew, since it has
+// passed over those farms' revocations.
+func (f *following) awaitNewTrust(ctx context.Context, before keys.Trust) {
+	for same := true; same; {
+		same = retry.Sleep(ctx, reportPeriod) && f.client.ring.Trust() == before
+	}
+}
+
+func (f *following) shareRevocations(ctx context.Context, origin string, offered []keys.Revocation) error {
 	ctx, cancel := briefly(ctx, origin)
 	defer cancel()
-	learned, err := f.client.exchangeRevocations(ctx, origin, ring.Revocations())
+	learned, err := f.client.exchangeRevocations(ctx, origin, offered)
 	if learned && f.OnRevocation != nil {
 		f.OnRevocation()
 	}
@@ -93,8 +122,8 @@ type Revoked struct {
 	Unconfirmed []string `json:"unconfirmed"`
 }
 
-// Revoke gives a revocation to every member that answers, and waits for them and their hosts. It needs no majority: one member that
-// saves it passes it on to the rest. Without force, it refuses what is probably a mistake.
+// Revoke gives a revocation to every member that answers, and waits for them and their hosts. It needs no majority, and takes effect
+// wherever it arrives, but succeeds only once it is durable. Without force, it refuses what is probably a mistake.
 func (c *Client) Revoke(ctx context.Context, name string, force bool) (Revoked, error) {
 	v, err := c.ring.Revoke(name)
 	if err != nil {
@@ -120,7 +149,17 @@ func (c *Client) Revoke(ctx context.Context, name string, force bool) (Revoked, 
 			done.Unconfirmed = append(done.Unconfirmed, member)
 		}
 	}
-	return done, keySurvey(after).checkEveryFarm(v)
+	return done, errors.Join(keySurvey(after).checkDurable(done), keySurvey(after).checkEveryFarm(v))
+}
+
+// checkDurable fails unless the members of a survey, which have saved a revocation, are two or the only one.
+func (s keySurvey) checkDurable(done Revoked) error {
+	savers := s.union(func(u KeyUse) []string { return []string{u.Self} }) // one may have several addresses
+	if len(savers) >= durableCopies || len(s.union(func(u KeyUse) []string { return u.Members })) == 0 {
+		return nil
+	}
+	return retry.Later(fmt.Errorf("%s and its hosts now refuse %s, but no other member has saved that, so it would be lost with one disk: "+
+		"repeat this when another is up (not confirmed: %s)", done.Members[0], done.Label, strings.Join(done.Unconfirmed, ", ")))
 }
 
 // checkEveryFarm fails if a member trusts a farm that has not revoked the name, as during a rotation. A farm's key revokes only what it has issued.
@@ -183,10 +222,17 @@ func (c *Client) surveyKeys(ctx context.Context, name string) (members *Client, 
 	asked := append(survey.union(func(u KeyUse) []string { return []string{u.Self} }), c.origins...)
 	others := slices.DeleteFunc(survey.union(func(u KeyUse) []string { return u.Members }), func(addr string) bool { return slices.Contains(asked, addr) })
 	members = &Client{origins: others, ring: c.ring, transport: c.transport, life: c.life}
-	ctx, cancel := context.WithTimeout(ctx, quorumGrace)
+	brief, cancel := context.WithTimeout(ctx, quorumGrace)
 	defer cancel()
-	more, _ := each[KeyUse](ctx, members, PathKeyUse, name) // Revoke tries the silent ones again, and reports them
+	more, _ := each[KeyUse](brief, members, PathKeyUse, name) // Revoke tries the silent ones again, and reports them
 	maps.Copy(survey, more)
+	for _, use := range survey {
+		// A member that uses the key in question must still be told, and be named as shut out.
+		earlier := slices.DeleteFunc(slices.Clone(use.Revocations), func(v keys.Revocation) bool { return v.Name == name })
+		if len(c.ring.LearnQuietly(earlier)) > 0 {
+			return c.surveyKeys(ctx, name) // now without any member that has such a key
+		}
+	}
 	members.origins = slices.Concat(c.origins, others)
 	return members, survey, nil
 }

@@ -33,11 +33,12 @@ func ListenTLS(inner net.Listener, ring *keys.Ring, config *tls.Config, wrap fun
 	return newListener(sparing{inner}, func(raw *rationed, leave func(member bool)) net.Conn {
 		conn := tls.Server(wrap(raw), config)
 		go func() {
+			watch := ring.Watcher()
 			member := conn.Handshake() == nil // the server's own call gets the same result, and sets the deadline
 			leave(member)
 			if member {
 				raw.settle()
-				ring.Watch(conn)
+				watch(conn)
 			}
 		}()
 		return conn

@@ -105,8 +105,9 @@ func watchedBy(t *testing.T, server, client *Ring) (closed func() bool) {
 	near, far := net.Pipe()
 	conn := tls.Server(far, must.Get(server.Server(Node)))
 	go func() { _, _ = io.Copy(io.Discard, tls.Client(near, must.Get(client.Client(Node, Node)))) }()
+	watch := server.Watcher()
 	must.Pass(t, conn.Handshake())
-	server.Watch(conn)
+	watch(conn)
 	var ended atomic.Bool
 	go func() {
 		_, _ = io.Copy(io.Discard, conn)
@@ -153,6 +154,31 @@ func TestRevocationsOutlastANewKeyFile(t *testing.T) {
 		time.Sleep(reloadPeriod)
 		if host.Problem() != nil || admits(host, nodeKey(farm, "old")) {
 			t.Error("the new key is not in use, or the old one works again")
+		}
+	})
+}
+
+func TestConnectionsDoNotOutliveThisSidesPresentKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		farm := must.Get(Generate())
+		host := loaded(t, nodeKey(farm, "first"))
+		replace := func(label string, expires time.Time) {
+			must.Pass(t, os.Remove(host.path), must.Get(farm.IssueTo(Holder{Role: Node, Label: label, Expires: expires})).Save(host.path))
+			time.Sleep(2 * reloadPeriod)
+		}
+		closed := watchedBy(t, host, farm)
+		replace("second", time.Time{})
+		if !closed() {
+			t.Error("a connection goes on under a label that a revocation of the present one would miss")
+		}
+		closed = watchedBy(t, host, farm)
+		replace("second", time.Now().Add(time.Minute))
+		if closed() {
+			t.Error("a renewal has closed a connection")
+		}
+		time.Sleep(time.Minute)
+		if !closed() {
+			t.Error("a connection has outlived the renewed key")
 		}
 	})
 }

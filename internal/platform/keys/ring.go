@@ -112,10 +112,15 @@ func (r *Ring) follow() {
 	}
 }
 
+// CheckLive fails if the key in use has expired, or is known to be revoked. The error starts with the key's name.
+func (r *Ring) CheckLive() error {
+	k := r.current()
+	return k.checkLive(k.file.Farm, k.anyCert())
+}
+
 // Problem says why the key in use is void, or is not the one in the file, if so.
 func (r *Ring) Problem() error {
-	k := r.current()
-	if err := k.checkLive(k.file.Farm, k.anyCert()); err != nil {
+	if err := r.CheckLive(); err != nil {
 		return fmt.Errorf("its key %w", err)
 	}
 	r.mu.Lock()
@@ -134,6 +139,7 @@ func (r *Ring) use(data []byte) error {
 		}
 	}
 	r.key = k.refusing(r.key.revoked)
+	go r.closeUntrusted() // which takes mu
 	return nil
 }
 

@@ -17,17 +17,41 @@ type watchList struct {
 
 type watched struct {
 	peer      *x509.Certificate
+	own       ownKey // with which this side began the handshake
 	signer    []byte // the peer's farm, once its signature has been checked
 	trustedBy *key   // the last key that it was checked against
 }
 
-// Watch closes a connection, whose handshake is complete, once the other side's key is revoked. It also does so within two seconds
-// of that key's expiry, or of a change to the key file that drops its farm.
-func (r *Ring) Watch(conn *tls.Conn) {
+// ownKey is as much of a key as decides when it ends.
+type ownKey struct {
+	keyID
+	expires time.Time
+}
+
+func (k *key) own() ownKey {
+	cert := k.anyCert()
+	return ownKey{keyID{string(k.file.Farm), holderOf(cert).String()}, cert.NotAfter}
+}
+
+// Watcher is called before a handshake, and what it returns afterwards. The connection is then closed once the other side's key is
+// revoked, and within two seconds of that key's expiry, or of a change to the key file that drops its farm.
+//
+// The other side knows only the key that the handshake showed. So this side closes the connection when it takes a key of another
+// name, which may be revoked without its hearing of it, or when a renewed key expires first.
+func (r *Ring) Watcher() (watch func(*tls.Conn)) {
 	if r.path == "" {
-		return
+		return func(*tls.Conn) {}
 	}
-	entry := &watched{peer: conn.ConnectionState().PeerCertificates[0]}
+	before := r.current()
+	return func(conn *tls.Conn) {
+		r.watch(conn, &watched{peer: conn.ConnectionState().PeerCertificates[0], own: before.own()})
+		if r.current() != before {
+			r.closeUntrusted()
+		}
+	}
+}
+
+func (r *Ring) watch(conn *tls.Conn, entry *watched) {
 	r.watching.mu.Lock()
 	defer r.watching.mu.Unlock()
 	if r.watching.conns == nil {
@@ -50,12 +74,13 @@ func (r *Ring) keepWatching() {
 }
 
 func (r *Ring) closeUntrusted() {
-	k, closed := r.current(), 0
 	r.watching.mu.Lock()
 	defer r.watching.mu.Unlock()
+	k, closed := r.current(), 0 // under the lock, so that no connection in the list is newer than k
+	own := k.own()
 	for pointer, entry := range r.watching.conns {
 		conn := pointer.Value()
-		if conn != nil && entry.passes(k) {
+		if conn != nil && entry.passes(k) && entry.own.standsFor(own) {
 			continue
 		}
 		if conn != nil && conn.NetConn().Close() == nil { // a farewell alert could block
@@ -64,8 +89,13 @@ func (r *Ring) closeUntrusted() {
 		delete(r.watching.conns, pointer)
 	}
 	if closed > 0 {
-		slog.Info("closed the connections of keys that are revoked, expired, or of a farm that the key no longer trusts", "file", r.path, "connections", closed)
+		slog.Info("closed the connections of keys that are revoked, expired, replaced, or of a farm that the key no longer trusts", "file", r.path, "connections", closed)
 	}
+}
+
+// standsFor reports whether a connection that was made with one key may go on under another.
+func (made ownKey) standsFor(now ownKey) bool {
+	return made.keyID == now.keyID && (made.expires.Equal(now.expires) || time.Now().Before(now.expires))
 }
 
 // passes checks the peer's signature only once, since an origin has thousands of connections.

@@ -71,12 +71,12 @@ func (c *Caller) RunOn(ctx context.Context, self string, raw net.Conn, ring *key
 	socket := &socket{Conn: raw}
 	c.socket.Store(socket)
 	defer context.AfterFunc(ctx, func() { raw.Close() })()
-	conn := clientOn(socket, config)
+	conn, watch := clientOn(socket, config), ring.Watcher()
 	hello, err := greet(conn, self, c.Site)
 	if err != nil {
 		return err
 	}
-	ring.Watch(conn)
+	watch(conn)
 	e := newExchange(conn, c.out)
 	c.exchange.Store(e)
 	receive(hello)
