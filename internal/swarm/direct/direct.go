@@ -32,6 +32,8 @@ const (
 	defaultStall = 10 * time.Second
 	// defaultTimeout outlasts an origin's reboot, and a cold storm that leaves nothing of the origins' links.
 	defaultTimeout = 5 * time.Minute
+	// refusalLasts is how soon the origins that lacked a piece are asked again, while the others are away.
+	refusalLasts = 250 * time.Millisecond
 )
 
 // Config says whom to ask.
@@ -125,7 +127,13 @@ func (s *Source) fetch(ref piece.Ref, urgency piece.Urgency) ([]byte, error) {
 	var lacking []string
 	for len(lacking) < len(s.config.Origins) {
 		asked, answer, changed := s.ask(ref, urgency, lacking)
+		var askAgain <-chan time.Time
+		if asked == nil && len(lacking) > 0 {
+			askAgain = time.After(refusalLasts)
+		}
 		select {
+		case <-askAgain: // An early publisher may have it, and bulk is the lowest urgency for which an origin asks one.
+			lacking, urgency = nil, min(urgency, piece.Bulk)
 		case stored, answered := <-answer:
 			if !answered { // the link went down
 				continue

@@ -144,3 +144,16 @@ func TestAPauseOfTheReaderIsNotTheOriginsSilence(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOriginThatLackedAPieceIsAskedAgainWhileAnotherIsAway(t *testing.T) {
+	var asked sync.Map
+	late := func(name piece.Name) ([]byte, error) {
+		if _, again := asked.LoadOrStore(name, nil); !again {
+			return empty(name)
+		}
+		return sound(name)
+	}
+	source, servers := openWithServers(t, 20*time.Second, pieceserver.Config{Read: late}, pieceserver.Config{Read: hung(t)})
+	servers[1].Close()
+	must.Pass(t, getAll(t, source))
+}
