@@ -43,12 +43,12 @@ func (s *Scheduler) SetYield(to Yield) {
 	s.pump()
 }
 
-// inLull reports whether idle work may start.
+// inLull reports whether idle work may start. It does not wait for a piece that an origin lacks and nobody else has sent, which may never come.
 func (s *Scheduler) inLull() bool {
 	if s.yield.Holds() || s.yield == Trickle && s.starved() {
 		return false
 	}
-	return !slices.ContainsFunc(s.active, func(f *fetch) bool { return f.urgency < piece.Idle })
+	return !slices.ContainsFunc(s.active, func(f *fetch) bool { return f.urgency < piece.Idle && (f.rounds == 0 || len(f.lacking) == 0) })
 }
 
 // wantIdly has a reader wait in the backlog, so that it yields to other work and keeps to the rate cap.
