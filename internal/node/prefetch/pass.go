@@ -13,7 +13,7 @@ import (
 )
 
 // ErrNoRoom means that a host's share of an image is larger than its cache can spare.
-var ErrNoRoom = errors.New("the host's share of the image does not fit in a quarter of its cache, or on its disk: raise --cache-size or free some space")
+var ErrNoRoom = errors.New("the host's share of the image does not fit in a quarter of its cache, or on its disk: raise --cache-size, free some space, or give its rack more hosts")
 
 // pass goes through a host's images once, the latest first. A piece that they have in common counts once.
 type pass struct {

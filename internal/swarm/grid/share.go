@@ -3,9 +3,11 @@ package grid
 import "slices"
 
 // Share is the keys for which a host is its row's first delegate, or the first that is not away.
+// Where that would leave its rack without some key, the share also has the host's part of a deal among the rack's present hosts.
 // Shares can be compared, and the zero Share is empty.
 type Share struct {
 	own, away slotSet
+	forRack   slotSet
 	inService bool
 }
 
@@ -20,12 +22,32 @@ func (v View) Share(standingInFor ...string) Share {
 	for i, m := range v.Row() {
 		away[i] = m.Down && slices.Contains(standingInFor, m.Addr)
 	}
-	share := Share{inService: true}
+	share, anyHeld := Share{inService: true}, false
 	for slot, owner := range v.row.deal.owner {
+		anyHeld = anyHeld || !away[owner]
 		if int(owner) == v.host {
 			share.own.add(slot)
 		} else if away[owner] {
 			share.away.add(slot)
+		}
+	}
+	rack, pooled := v.Row()[v.host].Rack, false
+	var present []Member
+	var self int
+	for i, m := range v.Row() {
+		if i == v.host {
+			self = len(present)
+		}
+		if m.Rack == rack && (i == v.host || !away[i]) {
+			present = append(present, m)
+		}
+		pooled = pooled || m.Rack != rack
+	}
+	if pooled && rack != "" || !anyHeld {
+		for slot, owner := range newRow("", present).deal.owner {
+			if int(owner) == self {
+				share.forRack.add(slot)
+			}
 		}
 	}
 	return share
@@ -37,8 +59,14 @@ func (s Share) InService() bool { return s.inService }
 // StandsIn reports whether the share includes parts of others'.
 func (s Share) StandsIn() bool { return s.away != slotSet{} }
 
+// ExceedsRoutes reports whether the share may hold keys for which the host is not the first delegate.
+func (s Share) ExceedsRoutes() bool { return s.StandsIn() || s.forRack != slotSet{} }
+
 // Holds reports whether a key is in the share. It goes on beyond the delegates of a route, so that every key is in one share.
 func (s Share) Holds(key uint64) bool {
+	if s.forRack.has(slotOf(key, 0)) {
+		return true
+	}
 	for choice := 0; s.own != (slotSet{}); choice++ {
 		if slot := slotOf(key, choice); !s.away.has(slot) {
 			return s.own.has(slot)
