@@ -8,6 +8,7 @@ import (
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -44,13 +45,19 @@ func (o *Origin) announce() {
 	if receipt.Farm == "" { // hosts keep removals for good, and this store may be from before a rebuild
 		tags, trash = nil, nil
 	}
-	o.roster.SetImages(append(o.withPlans(newest(live, false)), newest(live, true)...), tags, trash, receipt)
+	o.roster.SetImages(append(o.withPlans(newest(live, false, tags)), newest(live, true, nil)...), tags, trash, receipt)
 }
 
 // newest returns the commits to announce, or the releases. They are counted apart, so that no number of commits hides a release.
-func newest(live []store.Record, commits bool) []store.Record {
+// An older image that a tag leads to is announced too, since jobs may boot it every day.
+func newest(live []store.Record, commits bool, tags []catalog.Pointer) []store.Record {
+	tagged := map[string]bool{}
+	for _, tag := range tags {
+		tagged[tag.Image.Name] = true
+	}
 	kind := slices.DeleteFunc(slices.Clone(live), func(r store.Record) bool { return r.Commit != commits })
-	return kind[max(0, len(kind)-announced):]
+	older := max(0, len(kind)-announced)
+	return append(slices.DeleteFunc(kind[:older], func(r store.Record) bool { return !tagged[r.Name] }), kind[older:]...)
 }
 
 // isRelease asks the catalogue, since a tag makes a release of a commit and the store's record does not change.
