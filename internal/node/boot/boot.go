@@ -9,6 +9,7 @@ import (
 
 	"swarmboot/internal/disk/imagedisk"
 	"swarmboot/internal/image/index"
+	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/profile"
 	"swarmboot/internal/node/prefetch"
 	"swarmboot/internal/node/records"
@@ -84,10 +85,11 @@ type Host struct {
 // The boot is followed, and its progress is saved in folders, until ctx ends or Close is called.
 func (h *Host) Start(ctx context.Context, folders *records.VMs, record records.VM, images []originapi.Image, past Past) *Boot {
 	meter, commit, disks := newMeter(h.Totals, h.Pauses), new(CommitReads), record.All()
+	guest := piece.NewGuest().ID // a VM has one share of the host's link, however many disks it reads
 	start := func(slot int) *Boot {
 		b := &Boot{record: record, disk: disks[slot], origins: h.Origins, folders: folders, past: past, pauses: h.Pauses, log: h.Log,
 			Meter: meter, Commit: commit, since: time.Now(), stopWatching: func() {}}
-		h.start(ctx, b, images[slot])
+		h.start(ctx, b, images[slot], guest)
 		return b
 	}
 	first := start(0)
@@ -100,7 +102,7 @@ func (h *Host) Start(ctx context.Context, folders *records.VMs, record records.V
 	return first
 }
 
-func (h *Host) start(ctx context.Context, b *Boot, image originapi.Image) {
+func (h *Host) start(ctx context.Context, b *Boot, image originapi.Image, guest uint32) {
 	record, fresh := b.record, b.past == JustMade
 	pace := Eager
 	if record.Kept {
@@ -123,7 +125,11 @@ func (h *Host) start(ctx context.Context, b *Boot, image originapi.Image) {
 		}
 	}
 	b.base = &meteredBase{pauses: b.pauses, Disk: imagedisk.New(waitedFor{h.Images.source, h.Images.calm}, h.Images.decoded, use.Index, touched)}
+	b.base.Guest.ID = guest
 	b.timer = bootTimer{attached: record.Since(), quiet: cmp.Or(h.Quiet, defaultQuiet)}
+	if b.timer.attached.After(b.since) { // the clock has gone back
+		b.timer.attached = b.since
+	}
 	if fresh && h.Profiles {
 		b.id = profile.NewBootID(time.Now())
 	}

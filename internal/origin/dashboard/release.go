@@ -34,7 +34,7 @@ type SiteWait struct {
 
 // releaseOf takes an image's VMs with the slowest boot first. It returns nil if none has read.
 func releaseOf(published time.Time, publishing time.Duration, vms []*VM) *Release {
-	runs := runsOf(slices.DeleteFunc(slices.Clone(vms), func(vm *VM) bool { return vm.Boot == 0 }), releaseGap)
+	runs := runsOf(slices.DeleteFunc(slices.Clone(vms), func(vm *VM) bool { return vm.Boot <= 0 }), releaseGap)
 	if len(runs) == 0 {
 		return nil
 	}
