@@ -83,6 +83,11 @@ func (c *exportCommand) Run(e *env) error {
 	if err != nil {
 		return err
 	}
+	release, err := client.HoldResolved(e.ctx, image)
+	if err != nil {
+		return err
+	}
+	defer release()
 	if image.Unsure {
 		e.log.Warn("an origin is silent, and may know that this name has been moved or removed", "image", c.Image)
 	}

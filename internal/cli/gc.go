@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -79,6 +80,9 @@ func (c *gcCommand) Run(e *env) error {
 		for _, name := range result.WasTagged {
 			fmt.Fprintf(w, "spared %s: it had a tag lately, which may be rolled back to it\n", name)
 		}
+		for _, name := range result.Read {
+			fmt.Fprintf(w, "spared %s: %s\n", name, whoReads(name, result.Readers))
+		}
 		explainSpares(w, result.Unheard, "the old image")
 		var spares []catalog.Spare
 		for _, origin := range slices.Sorted(maps.Keys(result.Origins)) {
@@ -87,11 +91,28 @@ func (c *gcCommand) Run(e *env) error {
 			spares = append(spares, report.SparedFor...)
 		}
 		explainSpares(w, spares, "the data of the removed image")
+		for _, name := range result.StillRead {
+			fmt.Fprintf(w, "the data of the removed image %s stays: %s\n", name, whoReads(name, result.Readers))
+		}
 		for _, held := range result.Trash {
-			fmt.Fprintf(w, "the data of the removed image %s stays in the trash until %s, since a host or an origin has restarted, which can hide a disk on it; "+
+			fmt.Fprintf(w, "the data of the removed image %s stays in the trash until %s, since a host or an origin has restarted or lapsed, which can hide a disk on it; "+
 				"if every host with a disk has been up since, `swarmboot gc --grace 0` frees it now\n", held.Image, time.Now().Add(held.For).Format(time.DateTime))
 		}
 	})
+}
+
+// whoReads says why an image counts as being read.
+func whoReads(image string, readers []originapi.Reader) string {
+	readers = slices.DeleteFunc(slices.Clone(readers), func(r originapi.Reader) bool { return r.Image != image })
+	if len(readers) == 0 {
+		return "an unfinished publish builds on it, or its bytes are being read under another name"
+	}
+	last := slices.MinFunc(readers, func(a, b originapi.Reader) int { return cmp.Compare(a.Silence, b.Silence) })
+	who := fmt.Sprintf("an export, a standalone run or a publish reads it, with the key %s from %s", last.Key, last.From)
+	if last.Silence > 0 {
+		who += fmt.Sprintf(", and has been silent for %v; `swarmboot gc --grace 0` takes it for dead", last.Silence.Round(time.Second))
+	}
+	return who
 }
 
 // explainSpares says, for each image that stays, which hosts it stays for.

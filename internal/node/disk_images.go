@@ -25,6 +25,8 @@ type diskImages struct {
 	drain    *drainSwitch
 	tasks    *tasks.Group
 
+	standalone bool
+
 	mu      sync.Mutex // guards watches
 	watches refcount.Map[catalog.Ref, watch]
 }
@@ -37,7 +39,29 @@ type watch struct {
 }
 
 func (d *diskImages) Resolve(ctx context.Context, ref catalog.Ref, a nodeapi.Attach) (originapi.Image, error) {
-	return d.resolver.resolveToAttach(ctx, ref, a)
+	image, err := d.resolver.resolveToAttach(ctx, ref, a)
+	if err != nil {
+		return image, err
+	} else if err := d.hold(ctx, image); err != nil {
+		d.Release(image)
+		return originapi.Image{}, err
+	}
+	return image, nil
+}
+
+// hold keeps an image from gc until a standalone node stops. A host's statements do that for its images.
+func (d *diskImages) hold(ctx context.Context, image originapi.Image) error {
+	if !d.standalone {
+		return nil
+	}
+	release, err := d.resolver.origins.HoldResolved(ctx, image)
+	if err == nil {
+		d.tasks.Go(func() {
+			<-d.tasks.Context().Done()
+			release()
+		})
+	}
+	return err
 }
 
 func (d *diskImages) Release(image originapi.Image) { d.resolver.origins.Release(image) }

@@ -91,6 +91,9 @@ func permit(key keys.Holder, c catalog.Command) (catalog.Command, error) {
 		return command, errors.New("the command needs a short ID")
 	case c.Bind != nil:
 		command.Bind = &catalog.Binding{Record: c.Bind.Record, Tags: c.Bind.Tags, Rereaders: max(c.Bind.Rereaders, 0), Since: c.Bind.Since}
+		if store.CheckName(c.Bind.Base) == nil && key.Role != keys.Contributor {
+			command.Bind.Base = c.Bind.Base
+		}
 		record := &command.Bind.Record
 		record.Published, record.Publisher, record.Unfinished = command.At, key.String(), false
 		if key.Role == keys.Contributor {

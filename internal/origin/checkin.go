@@ -36,7 +36,7 @@ func (o *Origin) checkIn(w http.ResponseWriter, r *http.Request) error {
 	if err := o.greet(r.Context(), hello); err != nil {
 		return err
 	}
-	if err := o.catalog.Arrive(hello.Caller); err != nil {
+	if err := o.arrive(hello.Caller); err != nil {
 		o.log.Warn("a host's data folder is a copy, or lacks its secret, so it takes a new ID", "addr", hello.Self.Addr, "id", hello.Caller.ID)
 		return err
 	}

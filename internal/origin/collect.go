@@ -30,6 +30,7 @@ func (o *Origin) giveRoll(r *http.Request, _ struct{}) (roll originapi.Roll, err
 	}
 	roll.Summary, roll.Run = o.catalog.Summary(), o.farm.run
 	roll.Up, roll.Heard = o.visits.callRoll(ctx, o.catalog.Heeding)
+	roll.Readers = o.holds.readers()
 	o.awaitFirstCount()
 	for _, image := range o.Images() {
 		if !image.Held {
@@ -68,6 +69,7 @@ func (o *Origin) collect(r *http.Request, c originapi.Collection) (report store.
 	}
 	plan := o.catalog.Plan(slices.Sorted(maps.Keys(unreadable)), c.Assume)
 	plan.DryRun, plan.Strict = c.DryRun, c.Strict
+	plan.Keep = append(plan.Keep, originapi.Reading(o.holds.readers(), 0)...) // the sweep may have missed a client that was cut off
 	report, err = o.store.Collect(ctx, plan)
 	if errors.Is(err, store.ErrPublishing) || o.completes(ctx, err) {
 		return report, fmt.Errorf("%w: one with --store on the origin's machine, a backup, or a copy from another origin", store.ErrPublishing)

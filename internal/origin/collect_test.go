@@ -94,8 +94,8 @@ func TestASilentHostKeepsItsImagesUntilForgotten(t *testing.T) {
 	if spares := r.collect(originapi.Retention{}).Origins[r.origins[1].addr].SparedFor; len(spares) != 1 || spares[0].Host != h.addr {
 		t.Fatal(spares)
 	}
+	r.wantOnlyTheGraceToKeep(later) // the restart may have been a restore, which only that host could show
 	r.wantData(record, true)
-	r.wantData(later, false)
 
 	r.origins[0].stop()
 	_, err = r.client(keys.Publisher, r.origins[1]).Collect(ctx, originapi.Retention{})

@@ -65,7 +65,7 @@ func (o *Origin) join(config Config) error {
 	if err != nil {
 		return err
 	}
-	o.catalog = catalog.New(time.Now)
+	o.catalog = catalog.New(o.uptime.now)
 	if err := o.catalog.Restore(alone); err != nil {
 		return err
 	}

@@ -38,7 +38,7 @@ func (o *Origin) resolve(r *http.Request, q originapi.Query) (answer originapi.A
 		// The host is noted first, so a sweep that this lookup has missed does not miss the host.
 		if err := o.checkFarm(*q.By); err != nil {
 			return answer, retry.Later(err) // its check-in may move it
-		} else if err := o.catalog.Arrive(*q.By); err != nil {
+		} else if err := o.arrive(*q.By); err != nil {
 			return answer, retry.Later(err) // its check-in renews the ID
 		}
 		defer func() { o.catalog.Leave(q.By.ID, answer.Record.Seq) }()

@@ -128,7 +128,7 @@ func (o *Origin) takeStrays(ctx context.Context) error {
 		case slices.Contains(conflicting, record):
 			err = errors.Join(err, o.setAside(ctx, record))
 		case !slices.Contains(unlogged, record.Name):
-			err = errors.Join(err, o.adopt(ctx, catalog.Command{Bind: &catalog.Binding{Record: record, Proposal: true}}))
+			err = errors.Join(err, o.adopt(ctx, catalog.Command{Bind: &catalog.Binding{Record: record, Proposal: true, Anew: o.catalog.MayHaveServed(record)}}))
 		}
 	}
 	return err
@@ -150,7 +150,7 @@ func (o *Origin) setAside(ctx context.Context, record store.Record) error {
 	aside := catalog.Aside(record)
 	_, err := o.catalog.Image(aside.Name)
 	if errors.Is(err, store.ErrNotFound) {
-		err = o.adopt(ctx, catalog.Command{Bind: &catalog.Binding{Record: aside, Proposal: true}})
+		err = o.adopt(ctx, catalog.Command{Bind: &catalog.Binding{Record: aside, Proposal: true, Anew: o.catalog.MayHaveServed(record)}})
 	}
 	if err != nil && !errors.Is(err, store.ErrRemoved) {
 		return err

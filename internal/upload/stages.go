@@ -27,7 +27,7 @@ func (u *Upload) Finish(ctx context.Context, r store.Record) (store.Record, erro
 		return u.makeSafe(ctx, r, 0)
 	}
 	q := u.remaining()
-	first, err := q.Bind(ctx, u.id, catalog.Binding{Record: timedToNow(r), Tags: u.tags, Rereaders: cmp.Or(u.least, q.Copies())})
+	first, err := q.Bind(ctx, u.id, catalog.Binding{Record: timedToNow(r), Tags: u.tags, Base: u.base, Rereaders: cmp.Or(u.least, q.Copies())})
 	if err != nil {
 		return r, err
 	} else if u.early == nil {

@@ -38,6 +38,9 @@ type Upload struct {
 	staged   bool   // the name is bound twice
 	bootable func(store.Record)
 
+	name string
+	base string // see catalog.Binding
+
 	tags   []string // that move once the image is safe
 	tagged []catalog.Tagged
 }
@@ -53,7 +56,7 @@ func Start(ctx context.Context, client *originapi.Client, options Options) (*Upl
 	if err != nil {
 		return nil, err
 	}
-	u := &Upload{transfer: t, meeting: m, bootable: options.Bootable}
+	u := &Upload{transfer: t, meeting: m, name: options.Name, bootable: options.Bootable}
 	if u.bootable == nil {
 		u.bootable = func(store.Record) {}
 	}

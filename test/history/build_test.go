@@ -47,7 +47,7 @@ var (
 		{"internal/origin/catalog/ledger.go", "page.Addr != config.Addr", `page.Addr != config.Addr && planted != "keep-id"`},
 		{"internal/origin/catalog/bulletin.go", "case id != page.ID:", `case id != page.ID || planted == "names-wait":`},
 		{"internal/origin/catalog/shelf.go", "case c.state.graceLeft(", `case planted == "forget-spared" || c.state.graceLeft(`},
-		{"internal/origin/catalog/trash.go", "restart.Seq < name.Record.Seq", `restart.Seq < name.Record.Seq || planted == "no-trash"`},
+		{"internal/origin/catalog/doubt.go", "restart.Seq < name.Record.Seq", `restart.Seq < name.Record.Seq || planted == "no-trash"`},
 		{"internal/origin/catalog/tag.go", "s.Tags[tag].movedAfter(c.Began)", `s.Tags[tag].movedAfter(c.Began) && planted != "late-move"`},
 		{"internal/origin/catalog/names.go", "func (s *State) lookUpToBind(word string) (store.Record, error) {",
 			`func (s *State) lookUpToBind(word string) (store.Record, error) { if planted == "reuse-name" { return store.Record{}, store.ErrNotFound }`},

@@ -50,7 +50,7 @@ func (in *input) openBase(ctx context.Context, overlay *layer, backingName strin
 	if err != nil {
 		return nil, err
 	}
-	r, err := to.Image(ctx, name)
+	r, err := to.BuildOn(ctx, name)
 	if err != nil {
 		return nil, fmt.Errorf("--base: %w", err)
 	} else if r.Name != name {

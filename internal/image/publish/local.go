@@ -79,6 +79,14 @@ func (l *local) Image(_ context.Context, name string) (store.Record, error) {
 	return record, err
 }
 
+func (l *local) BuildOn(ctx context.Context, name string) (store.Record, error) {
+	base, err := l.Image(ctx, name)
+	if err == nil {
+		l.Keep(base.Digest)
+	}
+	return base, err
+}
+
 func (l *local) Get(ctx context.Context, ref piece.Ref, need piece.Need) ([]byte, error) {
 	return l.store.Get(ctx, ref, need)
 }

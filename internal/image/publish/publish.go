@@ -68,6 +68,8 @@ type Progress struct {
 type Destination interface {
 	// Image looks up a name, failing with store.ErrNotFound or store.ErrRemoved.
 	Image(ctx context.Context, name string) (store.Record, error)
+	// BuildOn is Image for one whose pieces the new image takes over, or reads. They are safe from gc until Close.
+	BuildOn(ctx context.Context, name string) (store.Record, error)
 	// Source reads what the destination holds, failing with store.ErrNotFound.
 	piece.Source
 	// Find says, for each of some contents, whether the destination already holds a sound piece with it.
@@ -138,6 +140,11 @@ func Run(ctx context.Context, c Config) (store.Record, error) {
 		known = in.readNotes()
 	}
 	in.delta = in.findDelta(reading, to, known)
+	if in.delta != nil && in.delta.base.Name != c.Base {
+		if _, err := to.BuildOn(ctx, in.delta.base.Name); err != nil { // it has just been removed, and the input has every byte
+			in.delta = nil
+		}
+	}
 	if in.delta != nil {
 		base := in.delta.base
 		in.background.Go(base.fetchIndex)

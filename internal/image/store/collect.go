@@ -39,6 +39,8 @@ type Plan struct {
 	Free   []string     // removed images; a dry run takes these names as removed
 	Keep   []piece.Name // digests in use, with or without a record
 	DryRun bool
+	// Retire has the digests of freed images that have no record here, whose pieces would pass for an upload that may be repeated.
+	Retire []piece.Name
 	// Unrecord has removed images that stay, by their digests in Keep, so that their records can go if those cannot be read.
 	Unrecord []string
 	// Named lists the catalogue's images whose records are not in the store. It is called once no name is being bound, since a publish

@@ -50,6 +50,9 @@ func (c *collection) mark(ctx context.Context, plan Plan) error {
 			_ = c.markImage(ctx, r.Digest, retired, false) // what damage hides goes after uploadGrace
 		}
 	}
+	for _, digest := range plan.Retire {
+		_ = c.markImage(ctx, digest, retired, false) // likewise
+	}
 	var named []Record
 	if plan.Named != nil {
 		named = plan.Named()

@@ -21,6 +21,8 @@ type Catalog struct {
 	changed chan struct{} // closed at the next change to anything but the hosts
 	held    map[string]store.Record
 	heard   map[string]hearing // by ID
+	// inherited is what the store held when the state was last replaced.
+	inherited map[string]store.Record
 }
 
 // New returns an empty catalogue that measures time by a monotonic clock.
@@ -58,7 +60,8 @@ func (c *Catalog) Restore(snapshot []byte) error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.state, c.applied = state, c.now()
+	c.carryHostsTo(state)
+	c.state, c.applied, c.inherited = state, c.now(), c.held
 	c.announce()
 	return nil
 }

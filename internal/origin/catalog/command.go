@@ -111,9 +111,13 @@ func (s *State) apply(c Command) (outcome Outcome) {
 	case c.ForgetMember != "":
 		s.forgetMember(c.ForgetMember)
 	case c.Wake != nil:
+		if s.upgraded() && s.Members[c.Wake.Addr].Run != c.Wake.Run {
+			s.noteWaking()
+		}
 		s.wake(*c.Wake)
 	case c.Upgrade > s.Format:
 		s.Format = c.Upgrade
+		s.doubtOrder()
 	case c.Hear != nil:
 		s.hear(c.Hear)
 	case c.Lose != nil && s.lacks(*c.Lose):
@@ -130,6 +134,9 @@ func (s *State) change(c Command) (outcome Outcome, err error) {
 	switch {
 	case c.Pardon:
 		s.pardon()
+		if s.upgraded() {
+			s.noteLoss()
+		}
 	case s.History.Lost != nil:
 		err = ErrHistoryLost
 	case c.Bind != nil:

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// This file has the two ways in which a host goes with no operator's help: it leaves, or it is ephemeral and falls silent.
+// This file has the ways in which a host goes: it leaves, it is ephemeral and falls silent, or the operator forgets it.
 
 // LeftLife is how long the row of a host that has left stays. It claims nothing, and outranks any older statement that an origin has
 // yet to propose.
@@ -32,8 +32,46 @@ func (h Host) lapsed(clock time.Duration) bool {
 }
 
 // lapse forgets the hosts whose time is up. An origin that still hears one proposes it again, and does so before any sweep.
+// A host that has not said that it leaves may only be cut off, so its images get the trash's grace.
 func (s *State) lapse() {
-	maps.DeleteFunc(s.Hosts, func(_ string, host Host) bool { return host.lapsed(s.Clock) })
+	for id, host := range s.Hosts {
+		if !host.lapsed(s.Clock) {
+			continue
+		}
+		delete(s.Hosts, id)
+		if !host.HasLeft() && s.upgraded() {
+			s.noteRestart()
+		}
+	}
+}
+
+// Forgotten is the trace of a host that the operator has forgotten.
+type Forgotten struct {
+	Version uint64        `json:"version"` // of its last statement
+	Clock   time.Duration `json:"clock"`
+}
+
+// forgottenLife outlasts any pause of an origin that still has the host's last statement to propose.
+const forgottenLife = DefaultGrace
+
+func (s *State) noteForgotten(versions map[string]uint64) {
+	traces := map[string]Forgotten{}
+	maps.Copy(traces, s.Forgotten)
+	maps.DeleteFunc(traces, func(_ string, f Forgotten) bool { return s.Clock-f.Clock > forgottenLife })
+	for id, version := range versions {
+		traces[id] = Forgotten{version, s.Clock}
+	}
+	s.Forgotten = traces
+}
+
+// staysForgotten drops a forgotten host again, if some news only tells of the end of a call in which it has said nothing new.
+func (s *State) staysForgotten(id string, heard Heard) bool {
+	trace, forgotten := s.Forgotten[id]
+	if !forgotten || heard.Present || max(heard.Statement.Version, s.Hosts[id].Version) > trace.Version {
+		return false
+	}
+	delete(s.Hosts, id)
+	return true
 }
 
 // Clock is the farm's running time, as a command that is proposed now would find it.
@@ -89,8 +127,31 @@ func (l *Ledger) Rejoin() {
 
 func (l *Ledger) rejoin() {
 	if l.page.Left != "" {
+		words := append([]LastWord{{l.page.Secret, l.version + 1, l.trail}}, l.page.LastWords...)
 		l.shelveKnown()
 		l.renew()
-		l.page.Left = ""
+		l.page.Left, l.page.LastWords = "", words[:min(len(words), keptLastWords)]
+	}
+}
+
+// keptLastWords is how often a host can leave and rejoin unheard. Each costs about 200 bytes in every lookup.
+const keptLastWords = 4
+
+// A LastWord lets a host that has rejoined say that its earlier ID has left. Its present ID answers for any disk.
+type LastWord struct {
+	Secret  string `json:"secret"`
+	Version uint64 `json:"version"`
+	Trail   Trail  `json:"trail"`
+}
+
+// takeLastWord ignores the word of a copy that the original has outlived. The caller holds mu.
+func (c *Catalog) takeLastWord(word LastWord) {
+	id := idOf(word.Secret)
+	host, h := c.host(id), c.heard[id]
+	last := host.Statement
+	last.Version, last.Trail, last.Uses, last.Left = word.Version, word.Trail, nil, true
+	if host.Version > 0 && host.Version < last.Version && !host.HasLeft() && host.admits(last) {
+		h.Statement = last
+		c.heard[id] = h
 	}
 }

@@ -115,7 +115,7 @@ func (s *State) plant(seeds []Seed) {
 			delete(meanings, key)
 		}
 	}
-	s.number(live, older.newest())
+	s.number(live, older, lost)
 	for _, key := range sortedKeys(removed) {
 		// With no Seq, every host may have attached the image, and every restart came after it.
 		name := Name{Record: store.Record{Name: key}, Freed: len(meanings[key]) == 0 && !older.mayBeHeld(key) || older.Names[key].Freed}
@@ -141,14 +141,21 @@ func addMeaning(records []store.Record, record store.Record) []store.Record {
 }
 
 // number binds some records. Those that a catalogue had ranked keep their Seq, since tags' moves refer to it.
-func (s *State) number(records []store.Record, newest uint64) {
-	s.Seq = max(s.Seq, newest)
+// If the catalogue is lost, their numbers may be from several histories.
+func (s *State) number(records []store.Record, older olderCatalog, lost bool) {
+	s.Seq = max(s.Seq, older.newest())
 	for _, record := range slices.SortedFunc(slices.Values(records), store.OldestFirst) { // the unranked come last
+		var former *uint64
+		if row, known := older.Names[record.Name]; known && row.Seq < record.Seq { // origins took it while they were apart
+			former = new(row.Seq)
+		} else if record.Unranked || lost {
+			former = new(record.Seq)
+		}
 		if record.Unranked {
 			record.Seq, record.Unranked = s.Seq+1, false
 		}
 		s.setProvenance(record.Name, record.Provenance)
-		s.Names[record.Name], s.Seq = Name{Record: record.Bare()}, max(s.Seq, record.Seq)
+		s.Names[record.Name], s.Seq = Name{Record: record.Bare(), FormerSeq: former}, max(s.Seq, record.Seq)
 	}
 }
 

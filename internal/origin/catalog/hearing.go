@@ -25,14 +25,17 @@ func (c *Catalog) note(caller Caller, calls int) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	h := c.heard[caller.ID]
-	if !proven || !c.state.Hosts[caller.ID].admits(caller.Statement) || !caller.continues(h.Statement) {
+	if row := c.state.Hosts[caller.ID]; !proven || row.Forked || !caller.agrees(row.Statement) || !caller.agrees(h.Statement) {
 		return ErrCloned
 	}
 	if caller.Version >= h.Statement.Version {
 		h.Statement, h.Formers = caller.Statement, caller.Formers
 	}
-	h.calls, h.Present = h.calls+calls, true
+	h.calls, h.Present, h.Recalled = h.calls+calls, true, false
 	c.heard[caller.ID] = h
+	for _, word := range caller.LastWords {
+		c.takeLastWord(word)
+	}
 	return nil
 }
 
@@ -44,6 +47,47 @@ func (c *Catalog) Leave(id string, given uint64) {
 	h.calls--
 	h.Present, h.Horizon = h.calls > 0, max(h.Horizon, c.state.Seq, given)
 	c.heard[id] = h
+}
+
+// Recall takes in what this origin had heard, and may not have logged, before it restarted.
+func (c *Catalog) Recall(statements map[string]Statement) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for id, statement := range statements {
+		c.recall(id, statement)
+	}
+}
+
+func (c *Catalog) recall(id string, statement Statement) {
+	h, calling := c.heard[id]
+	if !calling {
+		h.Statement = statement
+	}
+	h.Recalled = !h.Present
+	if !c.state.upgraded() {
+		h.Horizon = max(h.Horizon, c.state.Seq)
+	}
+	c.heard[id] = h
+}
+
+// carryHostsTo keeps the hosts of a log that has made no change, and so gives way to any farm's. The caller holds mu.
+func (c *Catalog) carryHostsTo(next *State) {
+	if c.state.Farm != "" {
+		return
+	}
+	for id, host := range c.state.Hosts {
+		if _, known := next.Hosts[id]; !known {
+			c.recall(id, host.Statement)
+		}
+	}
+}
+
+// Unlogged reports whether a host has called, and a restart would leave the log unaware of what it may have attached.
+func (c *Catalog) Unlogged(id string) bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	_, heard := c.heard[id]
+	return heard && !c.state.Hosts[id].Present
 }
 
 // News returns what this origin must propose, as a Command's Hear, or nil.
@@ -79,6 +123,10 @@ func (c *Catalog) Logged(news News) {
 func (c *Catalog) Host(id string) Host {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
+	return c.host(id)
+}
+
+func (c *Catalog) host(id string) Host {
 	if h, calling := c.heard[id]; calling {
 		return c.state.merge(c.state.Hosts[id], h.Heard)
 	}

@@ -44,6 +44,8 @@ type Host struct {
 	Removals uint64 `json:"removals,omitempty"`
 	// Forked means that two copies of a folder have spoken under this ID. Neither may again, so it releases nothing.
 	Forked bool `json:"forked,omitempty"`
+	// Missed counts the members' starts since the host last spoke.
+	Missed int `json:"missed,omitempty"`
 }
 
 // admits reports whether a statement is from the folder that this ID stands for, and not from a copy.
@@ -64,12 +66,17 @@ type Heard struct {
 	Present   bool      `json:"present,omitempty"`
 	Horizon   uint64    `json:"horizon,omitempty"`
 	Formers   []Former  `json:"formers,omitempty"`
+	// Recalled marks what the origin heard in an earlier run, or under another log. The host may have attached any image so far.
+	Recalled bool `json:"recalled,omitempty"`
 }
 
 func (s *State) hear(news News) {
 	claimed := map[piece.Name]bool{}
 	for _, id := range sortedKeys(news) {
 		heard := news[id]
+		if s.staysForgotten(id, heard) {
+			continue
+		}
 		row, known := s.Hosts[id]
 		if known && heard.Statement.Run != row.Run {
 			s.noteRestart()
@@ -101,8 +108,16 @@ func (s *State) merge(row Host, heard Heard) Host {
 	if older.Version > newer.Version {
 		newer, older = older, newer
 	}
+	if heard.Present || !heard.Recalled && heard.Statement.Version > row.Version { // it has seen this log, and said what it uses
+		row.Missed = 0
+		if row.Horizon == anyImage {
+			row.Horizon = s.Seq
+		}
+	}
 	if row.Present && !heard.Present { // another origin may have relied on that until now
 		row.Horizon = s.Seq
+	} else if heard.Recalled && s.upgraded() && heard.Statement.Version >= row.Version {
+		row.Horizon = max(row.Horizon, s.Seq)
 	}
 	row.Statement, row.Present, row.Horizon = newer, heard.Present, max(row.Horizon, heard.Horizon)
 	row.LastHeard, row.Forked = s.Clock, row.Forked || !newer.continues(older)
@@ -126,6 +141,9 @@ func (s *State) forgetHosts(versions map[string]uint64) error {
 	}
 	for id := range versions {
 		delete(s.Hosts, id)
+	}
+	if s.upgraded() {
+		s.noteForgotten(versions)
 	}
 	return nil
 }

@@ -28,6 +28,8 @@ type Caller struct {
 	Statement
 	Receipt Receipt  `json:"receipt,omitzero"`
 	Formers []Former `json:"formers,omitempty"`
+	// LastWords are those of the IDs under which the host has left, since no origin may have heard them.
+	LastWords []LastWord `json:"last_words,omitempty"`
 }
 
 func (c Caller) proven() bool { return idOf(c.Secret) == c.ID }

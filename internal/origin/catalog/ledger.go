@@ -56,6 +56,8 @@ type Page struct {
 	Machine Machine `json:"machine,omitzero"`
 	Trail   Trail   `json:"trail,omitempty"`
 	Left    Absence `json:"left,omitempty"`
+	// LastWords has the latest first.
+	LastWords []LastWord `json:"last_words,omitempty"`
 	// Start is where this run's versions begin, above all those of earlier runs.
 	Start    uint64         `json:"start"`
 	Formerly string         `json:"formerly,omitempty"` // the address by which 0.1.0 knew the host
@@ -220,7 +222,7 @@ func (l *Ledger) shelve(records ...store.Record) {
 
 func (l *Ledger) renew() {
 	if l.page.ID != "" {
-		l.page.Formerly, l.page.Known = "", nil
+		l.page.Formerly, l.page.Known, l.page.LastWords = "", nil, nil
 		l.forgetBulletins()
 	}
 	l.takeID(Former{})

@@ -29,6 +29,10 @@ type Binding struct {
 	Tags   []string     `json:"tags,omitempty"`
 	// Proposal marks a record that an origin has found in its store, where `publish --store` left it.
 	Proposal bool `json:"proposal,omitempty"`
+	// Anew marks a proposal that an earlier log may have given to hosts.
+	Anew bool `json:"anew,omitempty"`
+	// Base names the image that the publish reads in place of a backing file. Its repeat needs that until the image is safe.
+	Base string `json:"base,omitempty"`
 
 	// Rereaders leaves a new name only bootable, and its tags Pending. It changes nothing of a name that is bound already.
 	Rereaders int `json:"rereaders,omitempty"`
@@ -51,6 +55,9 @@ func (s *State) bind(c Command, b Binding) (store.Record, []Tagged, error) {
 			return record, nil, err
 		}
 	}
+	if !s.upgraded() {
+		b.Base = ""
+	}
 	before, bound := s.Names[record.Name]
 	if !bound {
 		s.setProvenance(record.Name, record.Provenance)
@@ -58,11 +65,14 @@ func (s *State) bind(c Command, b Binding) (store.Record, []Tagged, error) {
 	record, s.Seq = record.Bare(), max(s.Seq, record.Seq)
 	if b.Rereaders > 0 {
 		if !bound {
-			s.Names[record.Name] = Name{Record: record, Pending: &Pending{b.Rereaders, b.Tags, s.History.Decided}}
+			s.Names[record.Name] = Name{Record: record, Pending: &Pending{Rereaders: b.Rereaders, Tags: b.Tags, Decision: s.History.Decided, Base: b.Base}}
 		}
 		return record, nil, nil
 	}
-	s.Names[record.Name] = Name{Record: record}
+	s.Names[record.Name] = Name{Record: record, FormerSeq: before.FormerSeq}
+	if b.Proposal && !bound && s.upgraded() {
+		s.noteAdoption(b)
+	}
 	var tagged []Tagged
 	for _, tag := range b.Tags {
 		tagged = append(tagged, s.release(tag, record, c.At, min(cmp.Or(b.Since, s.History.Decided), s.History.Decided)))
@@ -182,6 +192,9 @@ func (s *State) remove(c Command, r Removal) ([]string, error) {
 			return nil, ErrLate
 		}
 	}
+	if s.upgraded() && s.publishedAfter(c.Began, r.Names) {
+		return nil, ErrLate
+	}
 	removed := []string{}
 	for _, key := range r.Names {
 		if name := s.Names[key]; name.live() {
@@ -191,6 +204,13 @@ func (s *State) remove(c Command, r Removal) ([]string, error) {
 		}
 	}
 	return removed, nil
+}
+
+// publishedAfter reports whether a publish of one of some names has succeeded after a recent decision, and before the present one.
+func (s *State) publishedAfter(decision uint64, names []string) bool {
+	recent, before := s.History.Recent, s.History.Decided-1
+	since := min(before-min(decision, before), uint64(len(recent)))
+	return slices.ContainsFunc(recent[uint64(len(recent))-since:], func(d Decision) bool { return slices.Contains(names, d.Outcome.Image.Name) })
 }
 
 // discard puts an image in the trash.

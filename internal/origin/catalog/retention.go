@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 )
 
@@ -23,6 +24,8 @@ type Retention struct {
 	// Only an image that can boot replaces an older one.
 	Newest  uint64   `json:"newest,omitempty"`
 	Lacking []string `json:"lacking,omitempty"`
+	// Reading has the digests that clients held then.
+	Reading []piece.Name `json:"reading,omitempty"`
 }
 
 // Retired sorts the old images.
@@ -32,6 +35,7 @@ type Retired struct {
 	Tagged    []string `json:"tagged"`
 	WasTagged []string `json:"was_tagged,omitempty"` // a tag may be rolled back to each
 	Unheard   []Spare  `json:"unheard,omitempty"`    // each may have a VM on a host that has not answered
+	Read      []string `json:"read,omitempty"`       // an export, a standalone run or an unfinished publish reads each
 }
 
 func (s *State) retire(c Command, rule Retention) (old Retired, err error) {
@@ -39,12 +43,7 @@ func (s *State) retire(c Command, rule Retention) (old Retired, err error) {
 		return old, errors.New("at least one image must be kept")
 	}
 	old = Retired{InUse: []string{}, Tagged: []string{}}
-	tags, wasTagged := s.tagsByImage(), map[string]bool{}
-	for _, moves := range s.Tags {
-		for _, image := range moves.earlier(rule.KeepTagged) {
-			wasTagged[image] = true
-		}
-	}
+	roots := s.roots(rule.Reading, rule.KeepTagged)
 	var unneeded []string
 	for _, record := range s.replaced(rule) {
 		if rule.OlderThan > 0 && c.At.Sub(record.Published) < rule.OlderThan {
@@ -56,10 +55,12 @@ func (s *State) retire(c Command, rule Retention) (old Retired, err error) {
 		switch {
 		case inUse:
 			old.InUse = append(old.InUse, record.Name)
-		case len(tags[record.Name]) > 0 || s.awaitsAnyTag(s.Names[record.Name]):
+		case roots.tagged[record.Name]:
 			old.Tagged = append(old.Tagged, record.Name)
-		case wasTagged[record.Name]:
+		case roots.wasTagged[record.Name]:
 			old.WasTagged = append(old.WasTagged, record.Name)
+		case roots.reads(s.Names[record.Name]):
+			old.Read = append(old.Read, record.Name)
 		case len(unheard) > 0:
 			old.Unheard = append(old.Unheard, unheard...)
 		default:
@@ -73,18 +74,28 @@ func (s *State) retire(c Command, rule Retention) (old Retired, err error) {
 // replaced lists the images that have enough newer ones that are safe, the oldest first. Commits are counted apart, so that debug disks push
 // no release out.
 func (s *State) replaced(rule Retention) (old []store.Record) {
-	newer := map[bool]int{}
+	newer := map[bool][]Name{}
 	for _, record := range slices.Backward(s.liveRecords()) {
-		switch {
+		switch name := s.Names[record.Name]; {
 		case !strings.HasPrefix(record.Name, rule.Prefix) || record.Seq > rule.Newest:
-		case newer[record.Commit] >= rule.KeepLast:
+		case name.supersededBy(newer[record.Commit], rule.KeepLast):
 			old = append(old, record)
-		case !slices.Contains(rule.Lacking, record.Name) && s.Names[record.Name].stage() == Safe:
-			newer[record.Commit]++
+		case !slices.Contains(rule.Lacking, record.Name) && name.stage() == Safe:
+			newer[record.Commit] = append(newer[record.Commit], name)
 		}
 	}
 	slices.Reverse(old)
 	return old
+}
+
+// supersededBy reports whether enough of the images that were bound after this one are surely newer.
+func (n Name) supersededBy(later []Name, enough int) bool {
+	for i := 0; i < len(later) && enough > 0; i++ {
+		if later[i].supersedes(n) {
+			enough--
+		}
+	}
+	return enough <= 0
 }
 
 // liveRecords lists the images that are not removed, the oldest first.

@@ -128,9 +128,14 @@ func (c *Catalog) Plan(unreadable, assume []string) store.Plan {
 			plan.Free = append(plan.Free, key)
 		}
 	}
+	for key, name := range c.state.Names {
+		if name.Pending != nil && (name.Freed || slices.Contains(assume, key)) && !c.holds(name) {
+			plan.Retire = append(plan.Retire, name.Record.Digest)
+		}
+	}
 	for _, key := range unreadable {
 		if name := c.state.Names[key]; name.Freed {
-			plan.Free = append(plan.Free, key)
+			plan.Free, plan.Retire = append(plan.Free, key), append(plan.Retire, name.Record.Digest)
 		} else if name.Record.Digest != (piece.Name{}) { // the log's digest keeps the pieces
 			plan.Unrecord = append(plan.Unrecord, key)
 		}

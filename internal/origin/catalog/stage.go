@@ -22,6 +22,7 @@ type Pending struct {
 	Rereaders int      `json:"rereaders"`      // how many origins must read the image if its publisher does not finish
 	Tags      []string `json:"tags,omitempty"` // that move once it is safe
 	Decision  uint64   `json:"decision"`       // the binding's number in the History
+	Base      string   `json:"base,omitempty"` // see Binding
 }
 
 func (n Name) stage() Stage {

@@ -19,6 +19,8 @@ type State struct {
 	Names   map[string]Name   `json:"names"`
 	Tags    map[string]Tag    `json:"tags"`
 	Hosts   map[string]Host   `json:"hosts"` // by ID
+	// Forgotten is by ID too. It is replaced, and never changed in place.
+	Forgotten map[string]Forgotten `json:"forgotten,omitempty"`
 
 	// Provenance is that of the live images, by name. It is kept apart, since the records in Names go to every host and stay for good.
 	Provenance map[string]store.Provenance `json:"provenance,omitempty"`
@@ -31,6 +33,9 @@ type State struct {
 	Steps   uint64        `json:"steps"` // how many commands have been applied
 	Clock   time.Duration `json:"clock"` // how long the farm has run, at the least
 	Restart Restart       `json:"restart"`
+	// The Clock when a member last woke, and when a loss of history was last accepted.
+	Woke     time.Duration  `json:"woke,omitempty"`
+	Pardoned *time.Duration `json:"pardoned,omitempty"`
 
 	History History `json:"history"`
 }
@@ -47,6 +52,8 @@ type Name struct {
 	Record store.Record `json:"record"`
 	// Pending is nil once the image is safe.
 	Pending *Pending `json:"pending,omitempty"`
+	// FormerSeq is the number that a store or an earlier catalogue gave the image, if the log has not seen its publish.
+	FormerSeq *uint64 `json:"former_seq,omitempty"`
 	// Removal counts the removals up to this one, and is 0 while the name is live.
 	Removal uint64 `json:"removal,omitempty"`
 	// Released has the last restart before a sweep found no claim on the image.
@@ -56,7 +63,7 @@ type Name struct {
 
 func (n Name) live() bool { return n.Removal == 0 }
 
-// Restart is the last time that a known host began a new run, or that an origin woke or was forgotten.
+// Restart is the last time that a known host began a new run or lapsed, or that an origin woke, was forgotten or brought an old image.
 type Restart struct {
 	Seq   uint64        `json:"seq"` // the newest image's, then
 	Clock time.Duration `json:"clock"`

@@ -20,7 +20,7 @@ func (l *Ledger) Statement() Caller {
 		l.version++
 		now.Version, l.said = l.version, &now
 	}
-	caller := Caller{ID: l.page.ID, Secret: l.page.Secret, Statement: *l.said, Receipt: l.page.Receipt}
+	caller := Caller{ID: l.page.ID, Secret: l.page.Secret, Statement: *l.said, Receipt: l.page.Receipt, LastWords: l.page.LastWords}
 	for _, former := range []Former{l.page.Former, {ID: l.page.Formerly}} {
 		if former.ID != "" {
 			caller.Formers = append(caller.Formers, former)

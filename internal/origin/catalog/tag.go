@@ -48,10 +48,10 @@ func (t Tag) with(move Move) Tag {
 	return append(slices.Clone(t[max(0, len(t)-keptMoves+1):]), move)
 }
 
-// earlier lists up to count images that a tag pointed at before its present one, the latest first. A deleted tag has none.
+// earlier lists up to count images that a tag pointed at before its present one, the latest first.
 func (t Tag) earlier(count int) (images []string) {
 	for _, move := range slices.Backward(t) {
-		if t.Image() == "" || len(images) == count {
+		if len(images) == count {
 			break
 		}
 		if move.Image != "" && move.Image != t.Image() && !slices.Contains(images, move.Image) {

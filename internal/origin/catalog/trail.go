@@ -33,6 +33,11 @@ func (t Trail) took() Trail {
 
 func sameRun(a, b uint64) bool { return a>>32 == b>>32 }
 
+// agrees is continues for a statement that may have been overtaken by a later one of the same process.
+func (s Statement) agrees(known Statement) bool {
+	return s.continues(known) || s.Run == known.Run && s.Version < known.Version && known.continues(s)
+}
+
 // continues reports whether the folder that made s can have been through an earlier statement, or is still in its run.
 // If not, one of the two is a copy, and neither speaks for the other.
 func (s Statement) continues(earlier Statement) bool {

@@ -3,6 +3,8 @@ package catalog
 import (
 	"slices"
 	"time"
+
+	"swarmboot/internal/image/piece"
 )
 
 // DefaultGrace is how long a host that is switched off keeps an image against a restart that has hidden its disk.
@@ -16,6 +18,8 @@ type Sweep struct {
 	Grace    time.Duration `json:"grace"`
 	// Heeding has the sorted IDs of hosts that count as having heeded every removal. It is for dry runs.
 	Heeding []string `json:"heeding,omitempty"`
+	// Reading has the digests that clients held at any origin, once it had applied those removals.
+	Reading []piece.Name `json:"reading,omitempty"`
 }
 
 // Swept says what became of the trash.
@@ -23,6 +27,7 @@ type Swept struct {
 	Freed  []string `json:"freed,omitempty"`
 	Spares []Spare  `json:"spares,omitempty"`
 	Held   []Held   `json:"held,omitempty"`
+	Read   []string `json:"read,omitempty"` // as in Retired
 }
 
 // Held is an image that no host claims, and whose grace has yet to pass.
@@ -40,14 +45,18 @@ func (s *State) sweep(sweep Sweep) (swept Swept, err error) {
 			return swept, ErrLate
 		}
 	}
+	roots := s.roots(sweep.Reading, 0)
 	var trash []string
 	for _, key := range s.Trash {
 		name := s.Names[key]
 		claims := slices.DeleteFunc(spares(s.Hosts, name), func(c Spare) bool { return !c.InUse && listed(sweep.Heeding, c.ID) && !s.Hosts[c.ID].unsure() })
 		swept.Spares = append(swept.Spares, claims...)
-		if len(claims) == 0 && name.Removal <= sweep.Removals {
+		if roots.reads(name) {
+			name.Released, swept.Read = nil, append(swept.Read, key)
+			s.Names[key] = name
+		} else if len(claims) == 0 && name.Removal <= sweep.Removals {
 			if name.Released == nil {
-				name.Released = new(s.Restart)
+				name.Released = new(s.lastDoubt(name))
 			}
 			if left := s.graceLeft(name, sweep.Grace); left > 0 {
 				swept.Held = append(swept.Held, Held{key, left})
@@ -62,17 +71,4 @@ func (s *State) sweep(sweep Sweep) (swept Swept, err error) {
 	}
 	s.Trash = trash
 	return swept, nil
-}
-
-// graceLeft is how much longer a removed image must stay for the hosts that a restart may have hidden. Restarts after its release
-// do not count, or a large farm would never free anything.
-func (s *State) graceLeft(name Name, grace time.Duration) time.Duration {
-	restart := s.Restart
-	if name.Released != nil {
-		restart = *name.Released
-	}
-	if restart.Seq < name.Record.Seq {
-		return 0
-	}
-	return grace - (s.Clock - restart.Clock)
 }

@@ -1,6 +1,7 @@
 package originapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,6 +36,7 @@ type Roll struct {
 	Up              []string `json:"up"`      // the IDs of the hosts that are checked in
 	Heard           []string `json:"heard"`   // those of them that answered
 	Lacking         []string `json:"lacking"` // the live images that it does not hold
+	Readers         []Reader `json:"readers,omitempty"`
 }
 
 // Collection asks an origin to free what the log has freed.
@@ -67,10 +69,14 @@ type Collected struct {
 	catalog.Retired
 	Trash   []catalog.Held   `json:"trash,omitempty"`
 	Origins map[string]Freed `json:"origins"`
+	// StillRead has the removed images whose data stays for a reader, or for the repeat of a publish.
+	StillRead []string `json:"still_read,omitempty"`
+	Readers   []Reader `json:"readers,omitempty"`
 }
 
 // Collect removes the old images that nothing needs, and has every origin free what the trash can give up.
 func (c *Client) Collect(ctx context.Context, r Retention) (Collected, error) {
+	r.Grace = cmp.Or(r.Grace, new(catalog.DefaultGrace))
 	run := collector{Retention: r}
 	run.Retired = catalog.Retired{Removed: []string{}, InUse: []string{}, Tagged: []string{}}
 	var err error
@@ -109,6 +115,7 @@ func (c *collector) callRoll(ctx context.Context) (all Roll, runs []string, err 
 		if len(runs) > 0 {
 			roll.Lacking = slices.DeleteFunc(roll.Lacking, func(name string) bool { return !slices.Contains(all.Lacking, name) })
 		}
+		all.Readers = append(all.Readers, roll.Readers...)
 		all.Lacking, runs = roll.Lacking, append(runs, roll.Run)
 	}
 	return all, runs, err
@@ -141,7 +148,7 @@ func (c *collector) retire(ctx context.Context) error {
 		return err
 	}
 	rule := catalog.Retention{KeepLast: c.KeepLast, OlderThan: c.OlderThan, Prefix: c.Prefix, KeepTagged: DefaultKeepTagged,
-		Heard: roll.Heard, Newest: roll.Seq, Lacking: roll.Lacking}
+		Heard: roll.Heard, Newest: roll.Seq, Lacking: roll.Lacking, Reading: Reading(roll.Readers, *c.Grace)}
 	if c.KeepTagged != nil {
 		rule.KeepTagged = *c.KeepTagged
 	}
@@ -158,13 +165,25 @@ func (c *collector) free(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	sweep := catalog.Sweep{Removals: roll.Removals, Runs: runs, Grace: catalog.DefaultGrace}
-	if c.Grace != nil {
-		sweep.Grace = *c.Grace
-	}
+	sweep := catalog.Sweep{Removals: roll.Removals, Runs: runs, Grace: *c.Grace, Reading: Reading(roll.Readers, *c.Grace)}
+	c.Readers = roll.Readers
 	if c.DryRun { // it takes it that the hosts which are up would heed its removals
 		sweep.Removals, sweep.Heeding = math.MaxUint64, roll.Heard
+	} else if err := c.rehearse(ctx, sweep); err != nil {
+		return err
 	}
+	return c.sweep(ctx, sweep, roll.Up)
+}
+
+// rehearse fails if an origin would refuse to collect after a sweep, so that a gc which fails for that has changed nothing.
+func (c *collector) rehearse(ctx context.Context, sweep catalog.Sweep) error {
+	trial := collector{Quorum: c.Quorum, Retention: c.Retention, meeting: c.meeting}
+	trial.DryRun = true
+	return trial.sweep(ctx, sweep, nil)
+}
+
+// sweep takes the sorted IDs of the hosts that are up.
+func (c *collector) sweep(ctx context.Context, sweep catalog.Sweep, up []string) error {
 	outcome, err := c.order(ctx, catalog.Command{Sweep: &sweep})
 	if errors.Is(err, catalog.ErrLate) {
 		return retry.Later(fmt.Errorf("an origin has restarted or joined: %w", err))
@@ -176,10 +195,13 @@ func (c *collector) free(ctx context.Context) error {
 		collection.Assume = outcome.Swept.Freed
 	}
 	reports, err := c.collectEach(ctx, collection)
-	markUp(outcome.Swept.Spares, roll.Up)
-	c.Trash, c.Origins = outcome.Swept.Held, map[string]Freed{}
+	markUp(outcome.Swept.Spares, up)
+	c.Trash, c.StillRead, c.Origins = outcome.Swept.Held, outcome.Swept.Read, map[string]Freed{}
 	for origin, report := range reports {
 		c.Origins[origin] = Freed{report, outcome.Swept.Spares}
+	}
+	if err != nil && !c.DryRun && len(outcome.Swept.Freed)+len(reports) > 0 {
+		return retry.Later(fmt.Errorf("gc has begun to free space, but not every origin could: %w", err))
 	}
 	return err
 }

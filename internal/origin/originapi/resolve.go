@@ -55,11 +55,15 @@ func (c *Client) Resolve(ctx context.Context, ref catalog.Ref) (Image, error) {
 		}
 		return Image{}, err
 	}
-	err = c.take(ref, image)
-	if image.Tag != "" && errors.Is(err, ErrRemoved) { // a tag keeps its image from removal
-		return Image{}, retry.Later(fmt.Errorf("tag %s has moved on from %s, which has been removed", image.Tag, image.Name))
+	return image, image.explainRemoval(c.take(ref, image))
+}
+
+// explainRemoval makes an error worth retrying if a tag led to an image that has been removed since. A tag keeps its image from removal.
+func (image Image) explainRemoval(err error) error {
+	if image.Tag != "" && errors.Is(err, ErrRemoved) {
+		return retry.Later(fmt.Errorf("tag %s has moved on from %s, which has been removed", image.Tag, image.Name))
 	}
-	return image, err
+	return err
 }
 
 // Recall is Resolve from the host's memory. The caller decides whether a tag as it was last known will do.

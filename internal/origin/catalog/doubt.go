@@ -1,0 +1,111 @@
+package catalog
+
+import (
+	"math"
+	"time"
+
+	"swarmboot/internal/image/store"
+)
+
+// This file has what gc does where the log may not tell the whole past, as after a restore, a recovery or a join. An image may then be
+// older than its Seq says, and under a disk that the log has never heard of.
+
+// anyImage is the Horizon of a host that was away when history was lost, until it speaks again.
+const anyImage = math.MaxUint64
+
+// supersedes reports whether an image is surely newer than one that was bound before it. If the log has only adopted it, their earlier
+// numbers and their dates must say so too.
+func (n Name) supersedes(earlier Name) bool {
+	if n.FormerSeq == nil {
+		return true
+	}
+	rank := earlier.Record.Seq
+	if earlier.FormerSeq != nil {
+		rank = *earlier.FormerSeq
+	}
+	return *n.FormerSeq > rank && !n.Record.Published.Before(earlier.Record.Published)
+}
+
+// doubtOrder follows the upgrade of a log that did not record which images it had adopted.
+func (s *State) doubtOrder() {
+	for key, name := range s.Names {
+		if name.live() && name.FormerSeq == nil && name.Record.Seq > 0 {
+			name.FormerSeq = new(name.Record.Seq)
+			s.Names[key] = name
+		}
+	}
+}
+
+// noteAdoption follows the first binding of a store's record.
+func (s *State) noteAdoption(b Binding) {
+	name := s.Names[b.Record.Name]
+	name.FormerSeq = new(s.Seq) // the store's own number says nothing, since the store may have been empty
+	s.Names[b.Record.Name] = name
+	if !b.Anew {
+		return
+	}
+	s.noteRestart()
+	for id, host := range s.Hosts {
+		host.Horizon = max(host.Horizon, s.Seq)
+		s.Hosts[id] = host
+	}
+}
+
+// MayHaveServed reports whether an earlier log may have given a store's image to hosts.
+func (c *Catalog) MayHaveServed(record store.Record) bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	_, inherited := c.inherited[record.Name]
+	return inherited || !record.Unranked
+}
+
+// noteLoss follows a pardon. Whatever is published from now on may have been in the lost history too, where any host could attach it.
+func (s *State) noteLoss() {
+	s.Pardoned = new(s.Clock)
+	for id, host := range s.Hosts {
+		if !host.Present {
+			host.Horizon = anyImage
+			s.Hosts[id] = host
+		}
+	}
+}
+
+// noteWaking counts a member's new run against the hosts that have yet to see it.
+func (s *State) noteWaking() {
+	s.Woke = s.Clock
+	for id, host := range s.Hosts {
+		host.Missed++
+		s.Hosts[id] = host
+	}
+}
+
+// lastDoubt is the last restart that may have hidden a disk on an image. One from before the binding counts if it has lost history,
+// or may have: every member has restarted, and a host that could show the loss has been away ever since.
+func (s *State) lastDoubt(name Name) Restart {
+	if s.Restart.Seq >= name.Record.Seq {
+		return s.Restart
+	}
+	doubt := s.Restart
+	if s.Pardoned != nil {
+		doubt = Restart{s.Seq, *s.Pardoned}
+	}
+	for _, host := range s.Hosts {
+		if host.Missed > 0 && host.Missed >= len(s.Members) && !host.Present && !host.HasLeft() && (s.Pardoned == nil || *s.Pardoned < s.Woke) {
+			return Restart{s.Seq, s.Woke}
+		}
+	}
+	return doubt
+}
+
+// graceLeft is how much longer a removed image must stay for the hosts that a restart may have hidden. Restarts after its release
+// do not count, or a large farm would never free anything.
+func (s *State) graceLeft(name Name, grace time.Duration) time.Duration {
+	restart := name.Released
+	if restart == nil {
+		restart = new(s.lastDoubt(name))
+	}
+	if restart.Seq < name.Record.Seq {
+		return 0
+	}
+	return grace - (s.Clock - restart.Clock)
+}

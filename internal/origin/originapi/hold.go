@@ -1,0 +1,163 @@
+package originapi
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/platform/retry"
+)
+
+// PathHold takes a Hold, and answers with the image's store.Record. Both stay open, and meanwhile gc spares the image.
+// A client that has done ends its request. If the request breaks off instead, the hold lapses only after some time.
+const PathHold = "/hold"
+
+// holdPause is the wait before a hold that has broken off is taken again. An origin that has just started waits longer with a gc.
+const holdPause = 500 * time.Millisecond
+
+// A Hold keeps an image from gc, for a client that reads it and is no host.
+type Hold struct {
+	Name string `json:"name"`
+	// Publishing names the image that the client builds on this one. If that publish is unfinished, its base may have been removed.
+	Publishing string `json:"publishing,omitempty"`
+	// Again is set once an origin has granted the hold, after which the image may have been removed too.
+	Again bool `json:"again,omitempty"`
+}
+
+// A Reader is a key that holds an image.
+type Reader struct {
+	Image  string     `json:"image"`
+	Digest piece.Name `json:"digest"`
+	Key    string     `json:"key"`
+	From   string     `json:"from"` // the address of its latest request
+	// Silence is how long ago its last request broke off, or 0 while one is open.
+	Silence time.Duration `json:"silence_ns,omitempty"`
+}
+
+// Reading lists the digests that some readers hold, leaving out those that have been silent for longer than a grace.
+func Reading(readers []Reader, grace time.Duration) (digests []piece.Name) {
+	for _, reader := range readers {
+		if reader.Silence <= grace && !slices.Contains(digests, reader.Digest) {
+			digests = append(digests, reader.Digest)
+		}
+	}
+	return digests
+}
+
+// holding is one call of Client.Hold.
+type holding struct {
+	Hold
+	client  *Client
+	done    chan struct{} // closed at the release
+	granted atomic.Bool
+	answers chan outcome[store.Record] // each origin's first
+}
+
+// Hold keeps an image from gc until release. It returns once one origin has granted that, since gc asks them all.
+// It fails with ErrRefused if they are of a release that has no holds.
+func (c *Client) Hold(ctx context.Context, hold Hold) (_ store.Record, release func(), _ error) {
+	requests, abandon := context.WithCancel(c.life)
+	h := &holding{Hold: hold, client: c, done: make(chan struct{}), answers: make(chan outcome[store.Record], len(c.origins))}
+	var all sync.WaitGroup
+	for _, origin := range c.origins {
+		all.Go(func() { h.keep(requests, origin) })
+	}
+	release = sync.OnceFunc(func() {
+		close(h.done)
+		defer abandon()
+		defer time.AfterFunc(answerGrace, abandon).Stop()
+		all.Wait()
+	})
+	record, err := h.await(ctx)
+	if err != nil {
+		release()
+	}
+	return record, release, err
+}
+
+// await returns the first grant or verdict.
+func (h *holding) await(ctx context.Context) (_ store.Record, failures error) {
+	ctx, cancel := briefly(ctx)
+	defer cancel()
+	for range h.client.origins {
+		select {
+		case answer := <-h.answers:
+			if answer.err == nil || isVerdict(answer.err) {
+				return answer.reply, answer.err
+			}
+			failures = errors.Join(failures, answer.err)
+		case <-ctx.Done():
+			return store.Record{}, retry.Later(errors.Join(fmt.Errorf("no origin keeps %s from gc: %w", h.Name, ctx.Err()), failures))
+		}
+	}
+	return store.Record{}, failures
+}
+
+// keep holds the image at one origin, through its restarts, until the release.
+func (h *holding) keep(ctx context.Context, origin string) {
+	var first sync.Once
+	answer := func(record store.Record, err error) {
+		first.Do(func() { h.answers <- outcome[store.Record]{reply: record, err: err} })
+	}
+	for {
+		answer(store.Record{}, h.request(ctx, origin, func(record store.Record) { answer(record, nil) }))
+		select {
+		case <-time.After(holdPause):
+		case <-h.done:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// request runs one request until it breaks off, or the origin has heard of the release.
+func (h *holding) request(ctx context.Context, origin string, granted func(store.Record)) error {
+	var sender sync.WaitGroup
+	defer sender.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	body, pipe := io.Pipe()
+	defer body.Close()
+	context.AfterFunc(ctx, func() { body.Close() })
+	sender.Go(func() {
+		hold := h.Hold
+		hold.Again = h.granted.Load()
+		_ = json.NewEncoder(pipe).Encode(hold) // the request reports any failure
+		select {
+		case <-h.done:
+			pipe.Close()
+		case <-ctx.Done():
+		}
+	})
+	reply, err := h.client.post(ctx, origin, PathHold, body)
+	if err != nil {
+		return err
+	}
+	defer reply.Close()
+	var record store.Record
+	if err := ReadMessages(reply, MaxMessage).Next(&record); err != nil {
+		return h.client.unreachable(origin, err)
+	}
+	h.granted.Store(true)
+	granted(record)
+	_, err = io.Copy(io.Discard, reply)
+	return err
+}
+
+// HoldResolved is Hold for an image that Resolve has just given. Origins that have no holds are no reason to do without the image.
+func (c *Client) HoldResolved(ctx context.Context, image Image) (release func(), _ error) {
+	_, release, err := c.Hold(ctx, Hold{Name: image.Name})
+	if errors.Is(err, ErrRefused) {
+		return release, nil
+	}
+	return release, image.explainRemoval(err)
+}
