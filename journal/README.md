@@ -161,6 +161,7 @@ Entries name releases by commit or by order:
 | [unsure-clients](unsure-clients.md) | The node serves only processes that it can see, and deletes no disk without evidence that it knows them all. | Yes. |
 | [disk-life](disk-life.md) | One state machine in the node decides every change in a disk's life. | Yes. |
 | [job-processes](job-processes.md) | A supervising process ends everything that a job started. | Yes. |
+| [disk-ledger](disk-ledger.md) | A job's disk is published only on the node's durable word that no request failed. | Yes. |
 | [job-verdicts](job-verdicts.md) | A job that leaves a guest on its disk has failed, a dropped guest is trouble, and placeholders belong to the innermost `run`. | Yes. |
 | [disk-at-a-path](disk-at-a-path.md) | A lasting socket is a link and a fence. A file is FUSE in a process of its own, connected while the file is open. | Yes. |
 | [several-disks](several-disks.md) | A VM's disks are slots of one overlay, under one record, so they have one life. | Yes. |

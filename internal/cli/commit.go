@@ -5,6 +5,7 @@ import (
 
 	"swarmboot/internal/image/publish"
 	"swarmboot/internal/node/commit"
+	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/upload"
 )
@@ -17,10 +18,20 @@ type commitCommand struct {
 }
 
 func (c *commitCommand) Run(e *env) error {
+	return c.commit(e, "", func(trouble []nodeapi.Trouble) error {
+		if err := checkWhole(trouble); err != nil {
+			e.log.Warn("committing a disk that has been in trouble", "vm", c.VM, "why", err)
+		}
+		return nil
+	})
+}
+
+// commit publishes the VM's disk, which must have that ID if there is one.
+func (c *commitCommand) commit(e *env, id string, judge func([]nodeapi.Trouble) error) error {
 	if err := reserveOutput(); err != nil {
 		return fmt.Errorf("nothing is committed, since the result could not be printed: %w", err)
 	}
-	patch, release, err := commit.Open(e.ctx, c.node(), c.VM, c.Disk)
+	patch, release, err := commit.Open(e.ctx, c.node(), nodeapi.Compare{VM: c.VM, ID: id, Disk: c.Disk}, judge)
 	if err != nil {
 		return err
 	}

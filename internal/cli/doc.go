@@ -29,7 +29,11 @@
 // # Committing a job's disk
 //
 // run checks the settings of commit before the job starts. A tag, from any source, goes only with --commit, and never with
-// --commit-on-failure. After the commit the disk is deleted, unless it was resumed, someone ran `detach --keep`, or the job failed under
+// --commit-on-failure. The job holds its disk until the commit has ended, and commits it by its ID. --commit needs the node's word
+// that the disk has had no trouble but stalls. A signal that cancels the job also ends its commit, with 75, unless it is the one that
+// made the job fail.
+//
+// After the commit the disk is deleted, unless it was resumed, someone ran `detach --keep`, or the job failed under
 // --keep-on-failure. It is kept if the commit fails or run is killed. A job that passed then exits with the commit's code, and one that
 // failed exits with its own.
 //

@@ -118,13 +118,10 @@ func disksOfPlaceholders(arguments []verbatim) (names []string) {
 	return names
 }
 
-// namesSocket goes by the socket's own name, which is unique, and which no form has to escape.
-func namesSocket(text, socket string) bool {
-	return socket != "" && strings.Contains(text, filepath.Base(socket))
-}
-
 func namesDisk(text string, disk nodeapi.Disk) bool {
-	return slices.ContainsFunc(disk.All(), func(d nodeapi.NamedDisk) bool { return namesSocket(text, d.Socket) || namesSocket(text, d.VhostUser) })
+	return slices.ContainsFunc(disk.All(), func(d nodeapi.NamedDisk) bool {
+		return nodeapi.NamesSocket(text, d.Socket) || nodeapi.NamesSocket(text, d.VhostUser)
+	})
 }
 
 // ownLength counts the arguments before an inner `swarmboot run`, to which any later placeholder belongs.

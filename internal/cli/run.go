@@ -8,11 +8,9 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/signal"
 	"path/filepath"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -27,6 +25,13 @@ func forLastWord(signalled context.Context) (context.Context, func()) {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(signalled))
 	stop := context.AfterFunc(signalled, func() { time.AfterFunc(time.Second, cancel) })
 	return ctx, func() { stop(); cancel() }
+}
+
+// untilCancelled returns a copy of e whose context ends with parent, or on any signal that cancels a job.
+func (e *env) untilCancelled(parent context.Context) (_ *env, stop func()) {
+	cancellable := *e
+	cancellable.ctx, stop = process.UntilStopped(parent)
+	return &cancellable, stop
 }
 
 // exitStatus ends swarmboot with another program's exit code, and no word of its own.
@@ -57,6 +62,8 @@ type runResult struct {
 }
 
 func (c *runCommand) Run(e *env, line *kong.Context) error {
+	e, stop := e.untilCancelled(e.ctx)
+	defer stop()
 	if err := c.Command.check(); err != nil {
 		return err
 	}
@@ -86,7 +93,7 @@ func (c *runCommand) Run(e *env, line *kong.Context) error {
 		return err
 	}
 	// A disk that may be committed must outlast a job that cannot reach its node, or is killed.
-	request := nodeapi.Attach{VM: vm, UntilExit: true, KeepOnFailure: c.KeepOnFailure || len(commits) > 0, Pending: c.Resume}
+	request := nodeapi.Attach{VM: vm, UntilExit: true, KeepOnFailure: c.KeepOnFailure || len(commits) > 0, Pending: c.Resume, Commits: len(commits) > 0}
 	disk, err := c.attach(e, line, request)
 	if err != nil {
 		return err
@@ -155,20 +162,21 @@ type diskEnd struct {
 
 // end gives the disk back, and commits it if the outcome calls for that.
 func (c *runCommand) end(e *env, disk nodeapi.Disk, outcome nodeapi.Outcome, commits jobCommits, trouble *troubleLog) (end diskEnd) {
+	if outcome != nodeapi.JobPassed { // a signal may have ended the job, so only another cuts its end short
+		var stop func()
+		e, stop = e.untilCancelled(context.Background())
+		defer stop()
+	}
 	commit := commits[outcome]
 	request := nodeapi.Detach{VM: disk.VM, ID: disk.ID, Outcome: outcome}
 	if commit != nil && outcome == nodeapi.JobPassed {
 		request.Outcome, request.Keep = "", true
 	}
 	detached, err := c.report(e, request, trouble)
-	trouble.see(detached.Disk)
 	end.kept = detached.Kept
 	if commit != nil {
-		if err == nil && outcome == nodeapi.JobPassed {
-			err = checkWhole(trouble.told)
-		}
 		if err == nil {
-			err = commitKept(e, commit, end.kept)
+			err = commitKept(e, commit, end.kept, outcome, trouble.told)
 		}
 		if err == nil {
 			end.committed = commit.Name
@@ -176,23 +184,17 @@ func (c *runCommand) end(e *env, disk nodeapi.Disk, outcome nodeapi.Outcome, com
 			end.commitErr = fmt.Errorf("committing the disk of VM %s as %s: %w", disk.VM, commit.Name, err)
 		}
 	}
-	keptJustNow := end.kept != nil && detached.Disk != nil && detached.Disk.Job != 0
-	wanted := c.Resume || c.KeepOnFailure && outcome != nodeapi.JobPassed || end.commitErr != nil || commit != nil && c.keptAnew(end.kept)
-	if len(commits) > 0 && keptJustNow && !wanted {
-		if _, err := c.report(e, nodeapi.Detach{VM: disk.VM, ID: disk.ID, Discard: true}, trouble); err == nil {
-			end.kept = nil
+	if len(commits) > 0 && end.kept != nil && end.kept.ID == disk.ID {
+		wanted := c.KeepOnFailure && outcome != nodeapi.JobPassed || end.commitErr != nil
+		released, _, err := c.tellNode(e, nodeapi.Detach{VM: disk.VM, ID: disk.ID, Release: true, Discard: !wanted})
+		if err == nil {
+			end.kept = released.Kept
 		}
 	}
 	if end.kept != nil {
 		e.log.Info("the disk is kept until detach --discard", "vm", disk.VM, "uri", end.kept.URI)
 	}
 	return end
-}
-
-// keptAnew reports whether somebody else has asked to keep the disk while it was being committed.
-func (c *runCommand) keptAnew(kept *nodeapi.Disk) bool {
-	now, _ := c.node().Disk(context.Background(), kept.VM) // the discard notices a node that is away
-	return now != nil && now.ID == kept.ID && now.Renewed.After(kept.Renewed)
 }
 
 // runJob returns once the command and all that it started have ended.
@@ -240,29 +242,37 @@ func (c *runCommand) reportStart(ctx context.Context, vm string) {
 	}
 }
 
-// report tells the node how the job ended. It logs a failure, after which the node ends the tenancy anyway, once it sees that this process has gone.
+// tellNode logs a failure, after which the node ends the tenancy anyway, once it sees that this process has gone.
+func (c *runCommand) tellNode(e *env, request nodeapi.Detach) (result nodeapi.Detached, tries int, err error) {
+	ctx, cancel := forLastWord(e.ctx)
+	defer cancel()
+	result, err = overRestart(ctx, e, time.Time{}, func() (nodeapi.Detached, error) {
+		tries++
+		return c.node().Detach(ctx, request)
+	})
+	if err != nil && request.Outcome == nodeapi.JobPassed {
+		err = errors.Join(err, c.node().NotePassed(request.ID))
+	}
+	if err != nil {
+		e.log.Warn("leaving the disk to the node", "vm", request.VM, "err", err)
+	}
+	return result, tries, err
+}
+
+// report tells the node how the job ended, and takes its last word on the job's trouble.
 func (c *runCommand) report(e *env, request nodeapi.Detach, trouble *troubleLog) (nodeapi.Detached, error) {
-	signalled, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM) // anew: one may have ended the job
-	defer stop()
-	ctx, cancel := forLastWord(signalled)
+	ctx, cancel := forLastWord(e.ctx)
 	defer cancel()
 	if request.Outcome == nodeapi.JobFailed { // the detach may fail with the host's disk, and then says nothing of the job's
 		_ = trouble.look(ctx, c.node(), request.ID) // the detach notices a node that is away
 	}
-	tries := 0
-	result, err := overRestart(ctx, e, time.Time{}, func() (nodeapi.Detached, error) {
-		tries++
-		return c.node().Detach(ctx, request)
-	})
+	result, tries, err := c.tellNode(e, request)
 	if request.Outcome == nodeapi.JobFailed {
 		trouble.jobFailed(tries > 1 || errors.Is(err, nodeapi.NodeDown))
 	}
-	if err != nil && request.Outcome == nodeapi.JobPassed {
-		err = errors.Join(err, c.node().NotePassed(request.ID))
-	}
+	trouble.see(result.Disk)
 	switch {
 	case err != nil:
-		e.log.Warn("leaving the disk to the node", "vm", request.VM, "err", err)
 	case result.Kept != nil:
 		if request.Outcome != nodeapi.JobNotStarted { // which gives the disk its former ID back
 			trouble.follow(ctx, c.node(), result.Kept, request.ID)

@@ -1,20 +1,19 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"os/signal"
 	"runtime"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/alecthomas/kong"
 
 	"swarmboot/internal/cli/config"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/platform/retry"
 )
 
 // jobCommitFlags have a job's disk published as it ends. The rest of the settings are those of the command `commit`,
@@ -103,22 +102,27 @@ func parseCommit(arguments []string, outcome nodeapi.Outcome) (*commitCommand, e
 	return commit, err
 }
 
-// commitKept publishes the disk that the job has left. A signal that ended the job does not prevent that, but another one does.
-func commitKept(e *env, commit *commitCommand, kept *nodeapi.Disk) error {
+// commitKept publishes the disk that the job has left, unless e's context has ended. That of a job that passed needs the node's
+// word that it is whole, and no trouble that only this process has seen.
+func commitKept(e *env, commit *commitCommand, kept *nodeapi.Disk, outcome nodeapi.Outcome, seen []nodeapi.Trouble) error {
 	runtime.GOMAXPROCS(usualProcessors)
 	if kept == nil {
-		return errors.New("the node did not hand over the job's disk")
+		return cmp.Or(checkWhole(seen), errors.New("the node did not hand over the job's disk"))
 	}
-	anew := *e
-	var stop func()
-	anew.ctx, stop = signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	return commit.Run(&anew)
+	if e.ctx.Err() != nil {
+		return retry.Later(fmt.Errorf("the job was cancelled: %w", context.Cause(e.ctx)))
+	}
+	return commit.commit(e, kept.ID, func(trouble []nodeapi.Trouble) error {
+		if outcome != nodeapi.JobPassed {
+			return nil
+		}
+		return checkWhole(slices.Concat(seen, trouble))
+	})
 }
 
 // checkWhole refuses to make the next image from a disk that failed its guest, since a command may exit with 0 all the same.
 func checkWhole(trouble []nodeapi.Trouble) error {
-	if i := slices.IndexFunc(trouble, func(t nodeapi.Trouble) bool { return t.Kind != nodeapi.Stall }); i >= 0 {
+	if i := slices.IndexFunc(trouble, nodeapi.Trouble.Harms); i >= 0 {
 		return fmt.Errorf("the disk may be incomplete: %s", trouble[i].Message)
 	}
 	return nil

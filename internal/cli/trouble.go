@@ -6,7 +6,6 @@ import (
 	"io"
 	"os"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,7 +13,6 @@ import (
 	"swarmboot/internal/node/clients"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin/originapi"
-	"swarmboot/internal/platform/lazy"
 	"swarmboot/internal/platform/process"
 	"swarmboot/internal/platform/retry"
 )
@@ -49,10 +47,13 @@ func newTroubleLog(e *env, vm string) *troubleLog {
 	return &troubleLog{e: e, vm: vm, told: []nodeapi.Trouble{}}
 }
 
-func (l *troubleLog) tell(t nodeapi.Trouble) {
-	if !slices.ContainsFunc(l.told, func(old nodeapi.Trouble) bool { return old.Kind == t.Kind }) {
-		l.told = append(l.told, t)
-		l.e.log.Warn("the disk is in trouble", "vm", l.vm, "kind", t.Kind, "why", t.Message)
+// tell leaves out what an earlier tenant of the disk met.
+func (l *troubleLog) tell(all ...nodeapi.Trouble) {
+	for _, t := range all {
+		if !t.Earlier && !slices.ContainsFunc(l.told, func(old nodeapi.Trouble) bool { return old.Kind == t.Kind }) {
+			l.told = append(l.told, t)
+			l.e.log.Warn("the disk is in trouble", "vm", l.vm, "kind", t.Kind, "why", t.Message)
+		}
 	}
 }
 
@@ -60,9 +61,7 @@ func (l *troubleLog) tell(t nodeapi.Trouble) {
 func (l *troubleLog) see(disk *nodeapi.Disk) {
 	if disk != nil {
 		l.disk = disk
-		for _, t := range disk.Trouble {
-			l.tell(t)
-		}
+		l.tell(disk.Trouble...)
 	}
 }
 
@@ -71,9 +70,7 @@ func (l *troubleLog) follow(ctx context.Context, node nodeapi.Client, disk *node
 	switch {
 	case disk != nil && disk.ID == id && disk.Kept:
 		l.kept = true
-		if i := slices.IndexFunc(disk.Trouble, func(t nodeapi.Trouble) bool { return t.Kind == nodeapi.Lost }); i >= 0 {
-			l.tell(disk.Trouble[i])
-		}
+		l.tell(disk.Trouble...)
 	case l.kept:
 	case disk != nil && (disk.ID == id || disk.ID == ""): // one whose record cannot be read has none
 		l.see(disk)
@@ -146,33 +143,12 @@ func (l *troubleLog) noteBreak() {
 // noteReturn looks for a client from before the break, or for any if none was known.
 func (l *troubleLog) noteReturn() {
 	isBack := func(c clients.Client) bool {
-		return !cutOff(c) && waitsForNode(c, l.disk) && (len(l.guests) == 0 || slices.ContainsFunc(l.guests, func(was clients.Client) bool { return was.PID == c.PID }))
+		return !cutOff(c) && l.disk.IsAwaitedBy(process.Of(c.PID).Arguments(), originapi.SlowRead) &&
+			(len(l.guests) == 0 || slices.ContainsFunc(l.guests, func(was clients.Client) bool { return was.PID == c.PID }))
 	}
 	if l.disk != nil && slices.ContainsFunc(l.disk.Processes, isBack) {
 		l.unheard = false
 	}
-}
-
-var reconnectDelay = lazy.Regexp(`reconnect-delay\W+(\d+)`)
-
-// waitsForNode reports whether a client's arguments show that its requests to each disk outlast a restart that is too brief to be a stall.
-// Nothing else does: one that fails them until it has reconnected looks the same to the node.
-func waitsForNode(c clients.Client, disk *nodeapi.Disk) bool {
-	arguments, named := process.Of(c.PID).Arguments(), false
-	for _, d := range disk.All() {
-		waits := slices.ContainsFunc(arguments, func(argument string) bool {
-			if delay := reconnectDelay().FindStringSubmatch(argument); delay != nil && namesSocket(argument, d.Socket) {
-				seconds, _ := strconv.ParseFloat(delay[1], 64) // it is all digits
-				return seconds > originapi.SlowRead.Seconds()
-			}
-			return namesSocket(argument, d.VhostUser)
-		})
-		if !waits && slices.ContainsFunc(arguments, func(argument string) bool { return namesSocket(argument, d.Socket) }) {
-			return false
-		}
-		named = named || waits
-	}
-	return named
 }
 
 // jobFailed blames the node, if that went and no guest is known to have waited for it: any other client fails at once.

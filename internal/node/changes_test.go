@@ -24,7 +24,7 @@ import (
 // commit publishes VM or VM:DISK into a store, after calling meddle before each read.
 func (h *host) commit(vm, name, folder string, meddle func(length int)) (store.Record, error) {
 	vm, disk, _ := strings.Cut(vm, ":")
-	patch, release, err := commit.Open(h.farm.Context(), h, vm, disk)
+	patch, release, err := commit.Open(h.farm.Context(), h, nodeapi.Compare{VM: vm, Disk: disk}, anyTrouble)
 	if err != nil {
 		return store.Record{}, err
 	}
@@ -143,7 +143,7 @@ func TestRivalCommitsDoNotHoldUpTheOneThatHasTheDisk(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost()
 	f.scribble(h.attach("vm", "rc"))
-	patch, release, err := commit.Open(t.Context(), h, "vm", "")
+	patch, release, err := commit.Open(t.Context(), h, nodeapi.Compare{VM: "vm"}, anyTrouble)
 	must.Pass(t, err)
 	defer release()
 	var all sync.WaitGroup
@@ -177,3 +177,5 @@ func TestChangesHoldUpNoGuestAndFailIfItWrites(t *testing.T) {
 		t.Errorf("lists of two revisions were given as one: %v", err)
 	}
 }
+
+func anyTrouble([]nodeapi.Trouble) error { return nil }

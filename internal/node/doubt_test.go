@@ -86,25 +86,28 @@ func TestALastUseThatCannotBeReadIsNotLongAgo(t *testing.T) {
 	}
 }
 
-func TestOnlyAJobThatStartedEndsTheDiskThatItResumed(t *testing.T) {
+func TestAJobNeverDeletesTheDiskThatItResumed(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost()
 	disk := h.attach("vm", "rc")
 	want := f.scribble(disk)
-	for _, started := range []bool{false, true} {
+	for _, c := range []struct{ started, wrote bool }{{}, {started: true}, {started: true, wrote: true}} {
 		j := newJob(t)
 		must.Get(h.node.disks.Attach(j.context(), nodeapi.Attach{VM: "vm", Image: "rc", Resume: true, UntilExit: true, Pending: true}))
-		if started {
+		if c.started {
 			must.Get(h.node.disks.Start(j.context(), nodeapi.Start{VM: "vm"}))
+		}
+		if c.wrote {
+			f.scribble(disk)
 		}
 		h.restart()
 		j.end()
-		if must.Do(h.node.disks.CatchUp("vm")); h.has("vm") == started {
-			t.Fatalf("the job started: %v, and its disk is left: %[1]v", started)
+		must.Do(h.node.disks.CatchUp("vm"))
+		left := must.Get(h.Disk(t.Context(), "vm"))
+		if left == nil || left.Kept != c.wrote || (left.URI == disk.URI) == c.wrote {
+			t.Fatalf("a job with %+v left %+v", c, left)
 		}
-		if !started {
-			f.expect(disk, want)
-		}
+		f.expect(*left, want)
 	}
 }
 

@@ -221,12 +221,14 @@ func (r *trial) event(actor int) move {
 		return event("connect", func() {
 			r.dropClient()
 			r.client = must.Get(nbd.Dial(r.farm.Context(), one.URI))
-		}, func(m *model) { m.disk.client, m.disk.untouched, m.disk.used = true, false, true })
+		}, func(m *model) { m.disk.client, m.disk.used = true, true })
 	default:
 		content := byte(1 + r.random.IntN(255))
 		return event(fmt.Sprint("write ", content, " to disk ", slot), func() {
 			r.visit(one, func(c *nbd.Client) error { return c.WriteAt([]byte{content}, 0) })
-		}, func(m *model) { m.disk.content[slot], m.disk.untouched, m.disk.used = content, false, true })
+		}, func(m *model) {
+			m.disk.content[slot], m.disk.untouched, m.disk.used, m.disk.wrote = content, false, true, true
+		})
 	}
 }
 

@@ -27,8 +27,9 @@ type modelDisk struct {
 	further   int // disks beside the first
 	content   contents
 	client    bool
-	untouched bool     // by any client since it ceased to be kept
+	untouched bool     // by any writer since it ceased to be kept
 	whenKept  modelTTL // its time to live until then
+	wrote     bool     // a client has, in this tenancy
 	used      bool     // by a client, since it was made or resumed
 }
 
@@ -102,7 +103,7 @@ func (m model) attach(actor int, a nodeapi.Attach, hostTTL time.Duration) (model
 		}
 	}
 	m.tenancies++
-	d.tenancy = m.tenancies
+	d.tenancy, d.wrote = m.tenancies, false
 	d.setTTL(a.Lifetime)
 	if fresh && !d.ttlSet && hostTTL != 0 {
 		d.ttl, d.ttlSet = hostTTL, true
@@ -119,6 +120,12 @@ func (d *modelDisk) setTTL(l nodeapi.Lifetime) {
 		if !d.ttlSet || offered == 0 || d.ttl != 0 && offered > d.ttl {
 			d.ttl, d.ttlSet = offered, true
 		}
+	}
+}
+
+func (d *modelDisk) lengthenTTL(to modelTTL) {
+	if d.ttl != 0 && (to.ttl == 0 || to.ttl > d.ttl) {
+		d.modelTTL = to
 	}
 }
 
@@ -140,12 +147,15 @@ func (m model) detach(actor int, r nodeapi.Detach) (model, nodeapi.Code) {
 	case !r.Force && (d.client || d.phase == running && !ownJob && !r.Keep):
 		return m, nodeapi.InUse
 	case r.Keep:
+		if d.unclaimed() {
+			m.disk.lengthenTTL(d.whenKept)
+		}
 		m.disk.setTTL(r.Lifetime)
 		return m.leave(true), ""
 	case !r.Discard && d.unclaimed():
 		return m.keepAgain(), ""
 	default:
-		return m.leave(!r.Discard && d.phase == running && m.found.phase == kept), ""
+		return m.leave(!r.Discard && d.phase == running && m.found.phase != absent), ""
 	}
 }
 
@@ -172,16 +182,20 @@ func (m model) jobVanishes(actor int) model {
 }
 
 func (m model) jobEnds(actor int, outcome nodeapi.Outcome) model {
+	keptForFailure := m.disk.keepOnFailure && outcome != nodeapi.JobPassed
 	switch d := m.disk; {
 	case d.phase != running || d.job != actor:
 		return m
-	case outcome == nodeapi.JobNotStarted && m.found.phase != absent:
+	case outcome == nodeapi.JobNotStarted && m.found.phase != absent, m.found.phase == attached && !d.wrote && !keptForFailure:
 		m.disk = m.found
 		m.disk.untouched, m.disk.used = d.untouched, d.used
 		m.disk.content, m.disk.client = d.content, d.client && m.found.phase == attached
 		return m
 	default:
-		return m.leave(m.found.phase == kept || d.keepOnFailure && outcome != nodeapi.JobPassed)
+		if m.found.phase != absent && !d.wrote {
+			m.disk.lengthenTTL(m.found.modelTTL)
+		}
+		return m.leave(m.found.phase != absent || keptForFailure)
 	}
 }
 
@@ -197,9 +211,10 @@ func (m model) leave(keep bool) model {
 func (m model) later() model {
 	switch d := m.disk; {
 	case d.phase == running || d.client || d.ttl == 0 || d.ttl >= time.Second:
+	case !d.ttlChosen && d.phase != kept && d.used:
 	case d.unclaimed():
 		return m.keepAgain().later()
-	case d.ttlChosen || d.phase == kept || !d.used:
+	default:
 		m.disk = modelDisk{}
 	}
 	return m

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -151,7 +152,7 @@ func TestAJobThatPassesWhileItsNodeIsAwayHasPassed(t *testing.T) {
 	}
 }
 
-func TestAResumedDiskStartsWithoutTrouble(t *testing.T) {
+func TestAResumedDisksTroubleIsNotItsNextJobs(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost()
 	disk := must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", OverlayLimit: 1 << 20}))
@@ -161,7 +162,7 @@ func TestAResumedDiskStartsWithoutTrouble(t *testing.T) {
 			t.Fatalf("the trouble is %v", h.status().VMs[0].Trouble)
 		}
 		eventually(t, "the guest has gone", func() bool { return h.status().VMs[0].Clients == 0 })
-		if trouble := h.resume("vm").Trouble; len(trouble) > 0 {
+		if trouble := h.resume("vm").Trouble; len(trouble) != 3 || slices.ContainsFunc(trouble, func(t nodeapi.Trouble) bool { return !t.Earlier }) {
 			t.Errorf("the next job inherits %v", trouble)
 		}
 	}

@@ -42,7 +42,7 @@ func TestAGuestThatWasCutOffCannotReachTheResumedDisk(t *testing.T) {
 	}
 }
 
-func TestAResumedDiskThatNoProcessHasUsedIsKeptAgain(t *testing.T) {
+func TestAResumedDiskThatNoProcessHasWrittenToIsKeptAgain(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost()
 	want := f.scribble(h.attach("vm", "rc"))
@@ -53,6 +53,8 @@ func TestAResumedDiskThatNoProcessHasUsedIsKeptAgain(t *testing.T) {
 	detach := func() { must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm"})) }
 	for how, end := range map[string]func(){
 		"a detach":                 detach,
+		"a read and a detach":      func() { f.expect(resume(nodeapi.Lifetime{}), want); detach() },
+		"a keep":                   func() { must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true})) },
 		"a retry and a detach":     func() { resume(ttl(60)); detach() },
 		"a restart and a detach":   func() { h.restart(); detach() },
 		"the end of a retry's ttl": func() { resume(ttl(1e-9)); must.Do(h.node.disks.CatchUp("vm")) },
@@ -69,9 +71,11 @@ func TestAResumedDiskThatNoProcessHasUsedIsKeptAgain(t *testing.T) {
 			}
 		}
 	}
-	f.expect(resume(nodeapi.Lifetime{}), want)
+	f.scribble(resume(nodeapi.Lifetime{}))
+	h.awaitNoClient("vm")
+	h.restart()
 	if detach(); h.has("vm") {
-		t.Error("the disk was used, and has outlasted a detach")
+		t.Error("the disk was written to, and has outlasted a detach")
 	}
 }
 

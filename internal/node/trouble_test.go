@@ -12,6 +12,7 @@ import (
 
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/node/boot"
+	"swarmboot/internal/node/clients"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
@@ -92,5 +93,65 @@ func TestClientsThatAreTurnedAwayAgainAndAgainAreTrouble(t *testing.T) {
 		if got := h.inTrouble(disk, nodeapi.Dropped); got != (tries > boot.StrayClients) {
 			t.Errorf("after %d tries, the disk's trouble is %v", tries, got)
 		}
+	}
+}
+
+func (h *host) awaitNoClient(vm string) {
+	eventually(h.farm.T, "the client has gone", func() bool { return must.Get(h.Disk(h.farm.Context(), vm)).Clients == 0 })
+}
+
+func TestTroubleLastsAsLongAsItsDisk(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	disk := must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", OverlayLimit: 1 << 20}))
+	if f.write(disk, f.image, 0) == nil {
+		t.Fatal("a write past the overlay's limit succeeded")
+	}
+	h.awaitNoClient("vm")
+	keep := func() { must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true})) }
+	for i, event := range []func(){h.restart, keep, h.restart, func() { h.resume("vm") }, h.restart} {
+		event()
+		if !h.inTrouble(disk, nodeapi.FailedWrites) || h.inTrouble(disk, nodeapi.Unknown) {
+			t.Fatalf("after event %d the trouble is %v", i, h.status().VMs[0].Trouble)
+		}
+	}
+	if fresh := must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", Fresh: true})); len(fresh.Trouble) > 0 {
+		t.Errorf("the next disk inherits %v", fresh.Trouble)
+	}
+}
+
+func TestTroubleThatCannotBeSavedIsNotForgotten(t *testing.T) {
+	f := newFarm(t)
+	c := f.newCrashable()
+	disk := must.Get(c.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", OverlayLimit: 1 << 20}))
+	c.files.SetHook(func(op crashfs.Op) error {
+		if op.Changes() && strings.Contains(op.Path, "ledger") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	if !clients.Unblemished(c.seal().Path) || f.write(disk, f.image, 0) == nil || clients.Unblemished(c.seal().Path) {
+		t.Fatal("a kill would now leave no sign of the failed write")
+	}
+	c.awaitNoClient("vm")
+	must.Get(c.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true}))
+	for range 2 {
+		c.restart()
+		if !c.inTrouble(disk, nodeapi.Unknown) {
+			t.Errorf("the trouble is %v", c.status().VMs[0].Trouble)
+		}
+	}
+}
+
+func TestAGuestThatDoesNotWaitForItsNodeIsInTrouble(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	disk, idle := h.attach("vm", "rc"), h.attach("idle", "rc")
+	defer must.Get(nbd.Dial(t.Context(), disk.URI)).Close()
+	h.restart()
+	f.scribble(disk)
+	f.scribble(idle)
+	if !h.inTrouble(disk, nodeapi.CutOff) || h.inTrouble(idle, nodeapi.CutOff) {
+		t.Errorf("the disks are %+v", h.status().VMs)
 	}
 }

@@ -109,3 +109,16 @@ func TestADiskThatIsKeptDuringItsJobsCommitStays(t *testing.T) {
 	j.endsWith(0)
 	o.wantDisks("vm*")
 }
+
+func TestACancelBeforeTheCommitPublishesNothing(t *testing.T) {
+	t.Parallel()
+	o, j, logged := startLoggedJob(t, "--vm vm --commit next")
+	must.Pass(t, o.Hosts.Kill())
+	fmt.Fprintln(j.input, 0)
+	o.until("run waits", func() bool { return logged("waiting for the node") })
+	must.Pass(t, j.Process.Signal(syscall.SIGQUIT))
+	o.up()
+	j.endsWith(75)
+	o.until("the disk is kept", func() bool { return o.disks() == "vm*" })
+	o.fails("attach next --vm other", 1, "not found")
+}

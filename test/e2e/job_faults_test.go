@@ -68,17 +68,17 @@ func TestAJobThatKeptItsDiskHasNotLostItOnceItIsDiscarded(t *testing.T) {
 	}
 }
 
-func TestOnlyTheJobThatStartedEndsTheDiskThatItResumed(t *testing.T) {
+func TestAKilledJobThatHadStartedOnAResumedDiskHasFailed(t *testing.T) {
 	t.Parallel()
 	o := newOperator(t, 1).up()
 	o.publish("rc", "gen:16MiB")
 	o.run("attach rc --vm vm")
-	j := o.startJob("--vm vm --resume")
+	j := o.startJob("--vm vm --resume --keep-on-failure")
 	o.until("the node hears of the start", func() bool {
 		return !strings.Contains(string(must.Get(os.ReadFile(o.Hosts[0].Data+"/vms/vm/vm.json"))), "pending")
 	})
 	must.Pass(t, j.Process.Kill())
-	o.until("the disk goes", func() bool { return o.disks() == "" })
+	o.until("the disk is kept", func() bool { return o.disks() == "vm*" })
 }
 
 // startLoggedJob starts a farm of one host, and a job whose log can be searched.

@@ -70,6 +70,8 @@ type Config struct {
 	OnRead func(bytes int, took time.Duration, err error)
 	// OnDrop hears of each client that is dropped or turned away for a cause, concurrently. served says whether it had done its handshake.
 	OnDrop func(cause error, served bool)
+	// OnRefusal hears of each change that its Pass refuses, concurrently, before the client does.
+	OnRefusal func(cause error)
 	// Admit says what a client may do, before its handshake. An error turns it away, and net.ErrClosed does so quietly.
 	Admit func(ctx context.Context, peer net.Conn) (Pass, error)
 	// Budget is shared with the host's other devices. If nil, this one has a small one of its own.
@@ -101,6 +103,9 @@ func New(c Config) *Device {
 	}
 	if c.OnDrop == nil {
 		c.OnDrop = func(error, bool) {}
+	}
+	if c.OnRefusal == nil {
+		c.OnRefusal = func(error) {}
 	}
 	return &Device{config: c, created: time.Now(),
 		writers: writers{all: map[*Session]*writer{}}, warnings: rate.Sometimes{First: 10, Interval: time.Second}}

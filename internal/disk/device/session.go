@@ -107,6 +107,7 @@ func (s *Session) Check(r Request) (code syscall.Errno, why string) {
 	case op.modifies:
 		if err := s.pass.Claim(); err != nil {
 			s.warn("refused a write", "err", err)
+			s.config.OnRefusal(err)
 			return syscall.EPERM, err.Error()
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"swarmboot/internal/disk/imagedisk"
 	"swarmboot/internal/disk/overlay"
 	"swarmboot/internal/node/clients"
+	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/slots"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/health"
@@ -76,6 +77,9 @@ func (t *Totals) Reads() originapi.Reads {
 
 // Meter counts one guest's reads, its failed writes and its waits. It is safe for concurrent use.
 type Meter struct {
+	// OnTrouble hears of each failure before the guest does. It may be set only before the first request.
+	OnTrouble func(nodeapi.Trouble)
+
 	totals *Totals
 	pauses *health.Pauses
 	writes writeWatch
@@ -133,6 +137,9 @@ func (m *Meter) ForgetDamage() { m.damage.Store(nil) }
 func (m *Meter) AddRead(_ int, took time.Duration, err error) {
 	if errors.Is(err, overlay.ErrDamaged) {
 		m.damage.Store(new(err))
+	}
+	if err != nil {
+		m.tell(nodeapi.FailedReads, "a read of the guest failed", err)
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -199,6 +206,7 @@ func (m *Meter) Write(do func() error) error {
 	err := do()
 	m.writes.end(start)
 	if err != nil {
+		m.tell(nodeapi.FailedWrites, "a write of the guest failed", err)
 		m.totals.lastFailed.note()
 		m.totals.failedWrites.Add(1)
 		m.mu.Lock()

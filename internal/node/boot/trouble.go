@@ -49,12 +49,28 @@ type drops struct {
 	cause  error // of the last
 }
 
+func (d drops) areTrouble() bool { return d.served || d.count > StrayClients }
+
 // AddDrop counts a connection that the node ended for a cause. served says that it was past its handshake.
 func (m *Meter) AddDrop(cause error, served bool) {
 	m.mu.Lock()
-	defer m.mu.Unlock()
-	before := m.tenant.drops
-	m.tenant.drops = drops{before.count + 1, before.served || served, cause}
+	now := drops{m.tenant.drops.count + 1, m.tenant.drops.served || served, cause}
+	m.tenant.drops = now
+	m.mu.Unlock()
+	if now.areTrouble() {
+		m.tell(nodeapi.Dropped, "the node dropped a connection to the disk", cause)
+	}
+}
+
+// AddRefusal tells of a write that was refused. The host is sound, so no figure counts it.
+func (m *Meter) AddRefusal(cause error) {
+	m.tell(nodeapi.FailedWrites, "a write of the guest was refused", cause)
+}
+
+func (m *Meter) tell(kind nodeapi.TroubleKind, what string, cause error) {
+	if m.OnTrouble != nil {
+		m.OnTrouble(nodeapi.Trouble{Kind: kind, Message: fmt.Sprintf("%s: "+failureFormat, what, cause)})
+	}
 }
 
 // Trouble lists how the host has failed the guest since the node began to serve the disk, or since ForgetTrouble.
@@ -73,14 +89,26 @@ func (b *Boot) Trouble(a originapi.VM) (all []nodeapi.Trouble) {
 	if tenant.failedReads > 0 {
 		add(nodeapi.FailedReads, "%d of the guest's reads failed: %s", tenant.failedReads, a.Failure)
 	}
-	read, write := max(tenant.longestRead, a.WaitingFor), b.Meter.writes.longestStall()
-	switch paused := b.pauses.Between(later(b.since, tenant.since), time.Now()); {
-	case paused > 0: // which also lengthens whatever was under way
-		add(nodeapi.Stall, "the node did not run for %.1f s", paused.Seconds())
-	case read > originapi.SlowRead:
-		add(nodeapi.Stall, "a read waited for %.1f s or more", read.Seconds())
-	case write > originapi.SlowRead:
-		add(nodeapi.Stall, "a write, flush or new connection waited for the host's disk for %.1f s or more", write.Seconds())
+	if stall, stalled := b.Stall(); stalled {
+		all = append(all, stall)
 	}
 	return all
+}
+
+// Stall describes the longest wait in that time, if it was too long.
+func (b *Boot) Stall() (_ nodeapi.Trouble, stalled bool) {
+	m := b.Meter
+	m.mu.Lock()
+	read, since := max(m.tenant.longestRead, m.waiting.age()), m.tenant.since
+	m.mu.Unlock()
+	var message string
+	switch write, paused := m.writes.longestStall(), b.pauses.Between(later(b.since, since), time.Now()); {
+	case paused > 0: // which also lengthens whatever was under way
+		message = fmt.Sprintf("the node did not run for %.1f s", paused.Seconds())
+	case read > originapi.SlowRead:
+		message = fmt.Sprintf("a read waited for %.1f s or more", read.Seconds())
+	case write > originapi.SlowRead:
+		message = fmt.Sprintf("a write, flush or new connection waited for the host's disk for %.1f s or more", write.Seconds())
+	}
+	return nodeapi.Trouble{Kind: nodeapi.Stall, Message: message}, message != ""
 }

@@ -43,7 +43,8 @@ type client struct {
 
 // Set is the clients of one disk.
 type Set struct {
-	folder folder
+	folder   folder
+	stranded []process.ID // never changes after Load
 
 	mu      sync.Mutex
 	clients []*client
@@ -65,6 +66,9 @@ func Load(disk vfs.FS, dir string, past Past, v1Namespace uint64, log *slog.Logg
 	markers, err := s.folder.load(v1Namespace)
 	s.lastUse = s.folder.timeOf(dir)
 	for _, m := range markers {
+		if m.role != Reader {
+			s.stranded = append(s.stranded, m.id)
+		}
 		if m.id.OutOfSight() {
 			s.doubt.unseen = append(s.doubt.unseen, m)
 		} else {
@@ -77,6 +81,9 @@ func Load(disk vfs.FS, dir string, past Past, v1Namespace uint64, log *slog.Logg
 	}
 	return s
 }
+
+// Stranded lists the processes that Load found, dead or alive, but for those that only looked on while another wrote.
+func (s *Set) Stranded() []process.ID { return s.stranded }
 
 // NoteUse counts the disk as used until now, though by no client.
 func (s *Set) NoteUse() { s.countVisits(0) }

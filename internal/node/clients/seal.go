@@ -13,9 +13,32 @@ import (
 // If it is missing for any reason, the disks are in doubt.
 type Seal struct {
 	Path string // "" for a seal that is never made
+	// Blemished, if set, reports whether the node knows of trouble that it has not saved. The file's mode says so.
+	Blemished func() bool
 
 	mu   sync.Mutex
 	made bool
+	mode fs.FileMode // 0 if unknown
+}
+
+// The modes of the seal, and of any file that stands in for it. A change of mode needs no room.
+const (
+	cleanMode     fs.FileMode = 0o600
+	blemishedMode fs.FileMode = 0o400
+)
+
+// Mode is the mode that the seal should have now.
+func (s *Seal) Mode() fs.FileMode {
+	if s.Blemished != nil && s.Blemished() {
+		return blemishedMode
+	}
+	return cleanMode
+}
+
+// Unblemished reports whether there is such a file, and it says that all trouble was saved.
+func Unblemished(path string) bool {
+	file, err := os.Lstat(path)
+	return err == nil && file.Mode()&cleanMode == cleanMode
 }
 
 // Found reports whether an earlier run left the seal, and takes it over. Other users can write to its folder, so the owner counts.
@@ -35,14 +58,22 @@ func (s *Seal) Follow(owed func() bool) error {
 	if owed() {
 		return s.remove()
 	}
-	if s.made || s.Path == "" {
+	mode := s.Mode()
+	switch {
+	case s.Path == "", s.made && s.mode == mode:
+		return nil
+	case s.made:
+		if err := os.Chmod(s.Path, mode); err != nil {
+			return errors.Join(err, s.remove())
+		}
+		s.mode = mode
 		return nil
 	}
-	file, err := os.OpenFile(s.Path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	file, err := os.OpenFile(s.Path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return err
 	}
-	s.made = true
+	s.made, s.mode = true, mode
 	return file.Close()
 }
 

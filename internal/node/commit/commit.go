@@ -15,10 +15,14 @@ import (
 	"swarmboot/internal/platform/retry"
 )
 
-// Open returns one of a VM's disks as a patch on its image; the first has the name "".
+// Open returns one of a VM's disks as a patch on its image, if judge accepts the trouble that it has been in.
 // Until release is called, the disk counts as in use.
-func Open(ctx context.Context, node nodeapi.Node, vm, name string) (patch *publish.Patch, release func(), err error) {
-	changes, err := node.Changes(ctx, nodeapi.Compare{VM: vm, Disk: name})
+func Open(ctx context.Context, node nodeapi.Node, which nodeapi.Compare, judge func([]nodeapi.Trouble) error) (patch *publish.Patch, release func(), err error) {
+	vm, name := which.VM, which.Disk
+	changes, err := node.Changes(ctx, which)
+	if err == nil {
+		err = judge(changes.Disk.Trouble)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
@@ -46,7 +50,7 @@ func Open(ctx context.Context, node nodeapi.Node, vm, name string) (patch *publi
 	}
 	unlink := context.AfterFunc(ctx, func() { client.Close() }) // ends the reads
 	confirm := func() error {
-		_, err := node.Changes(ctx, nodeapi.Compare{VM: vm, Disk: name, Revision: changes.Revision})
+		_, err := node.Changes(ctx, nodeapi.Compare{VM: vm, ID: which.ID, Disk: name, Revision: changes.Revision})
 		return err
 	}
 	read := func(p []byte, off int64) error {

@@ -90,7 +90,10 @@ func (t *Table) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, err
 			return nodeapi.Disk{}, err
 		}
 		if a.Resume && len(v.clients.List()) == 0 {
+			v.noteStall()
 			v.boot.Meter.ForgetTrouble()
+			v.ledger.NewTenant()
+			t.secure(v.ledger)
 		}
 		disk := t.describe(v)
 		disk.Unsure = unsure[0]

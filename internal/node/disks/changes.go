@@ -23,6 +23,9 @@ func (t *Table) Changes(caller context.Context, c nodeapi.Compare) (nodeapi.Chan
 		if v == nil {
 			return out, nodeapi.NoDisk.Errorf("there is no VM %s", c.VM)
 		}
+		if c.ID != "" && c.ID != v.record.ID && !v.unread {
+			return out, nodeapi.NoDisk.Errorf("the disk of VM %s has been replaced or resumed", c.VM)
+		}
 		if err := cmp.Or(nodeapi.CallerOf(ctx).May(c.VM, v.record.User), v.usable()); err != nil {
 			return out, err
 		}
@@ -50,7 +53,7 @@ func (t *Table) Changes(caller context.Context, c nodeapi.Compare) (nodeapi.Chan
 		}
 		v.boot.Meter.ForgetDamage() // the guest may have overwritten the damaged range since
 		v.clients.NoteUse()
-		_ = t.seal.Follow(t.owesMarker) // if that fails, the commit's connection is refused
+		t.followSeal() // if that fails, the commit's connection is refused
 		disk := v.record.All()[slot]
 		found := comparison{ctx: caller, clients: v.clients, images: t.boots.Images, vm: c.VM, disk: slots.NewDisk(v.disk, slot, disk.Size), revision: v.disk.Revision(), reads: v.boot.Commit}
 		found.image.Digest, found.image.Size = disk.Digest, disk.ImageSize

@@ -2,7 +2,6 @@ package disks
 
 import (
 	"context"
-	"fmt"
 
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/disk/overlay"
@@ -10,6 +9,7 @@ import (
 	"swarmboot/internal/node/boot"
 	"swarmboot/internal/node/life"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/node/records"
 	"swarmboot/internal/origin/originapi"
 )
 
@@ -93,15 +93,20 @@ func (t *Table) describe(v *vm) nodeapi.Disk {
 		disk.Refused = v.refused.Error()
 		return disk
 	}
+	if v.disk != nil {
+		disk.Written, disk.Revision, disk.OverlayBytes = v.disk.Written(), v.disk.Revision(), v.disk.Usage()
+	}
+	return t.withSockets(disk, r)
+}
+
+// withSockets adds where each of a VM's disks is served.
+func (t *Table) withSockets(disk nodeapi.Disk, r records.VM) nodeapi.Disk {
 	disk.Socket, disk.VhostUser = t.socket(r, 0), t.vhostUserSocket(r, 0)
 	disk.URI = nbd.URI(r.Name, disk.Socket)
 	for i := range disk.Disks {
 		d := &disk.Disks[i]
 		d.Socket, d.VhostUser = t.socket(r, 1+i), t.vhostUserSocket(r, 1+i)
 		d.URI = nbd.URI(d.Name, d.Socket)
-	}
-	if v.disk != nil {
-		disk.Written, disk.Revision, disk.OverlayBytes = v.disk.Written(), v.disk.Revision(), v.disk.Usage()
 	}
 	return disk
 }
@@ -117,18 +122,4 @@ func (v *vm) activity() originapi.VM {
 		v.boot.Fill(&out)
 	}
 	return out
-}
-
-// trouble lists how the host has failed the VM's guest. It is never nil, so that JSON shows a list.
-func (v *vm) trouble(activity originapi.VM) []nodeapi.Trouble {
-	all := []nodeapi.Trouble{}
-	switch {
-	case v.detaching():
-		return all
-	case v.refused != nil:
-		return append(all, nodeapi.Trouble{Kind: nodeapi.Refused, Message: fmt.Sprintf("the disk is not served: %v", v.refused)})
-	case v.taken:
-		all = append(all, nodeapi.Trouble{Kind: nodeapi.Lost, Message: "the disk was taken from the job's guest, and kept"})
-	}
-	return append(all, v.boot.Trouble(activity)...)
 }

@@ -29,17 +29,16 @@ func (t *Table) Detach(ctx context.Context, d nodeapi.Detach) (nodeapi.Detached,
 			}
 			handIn := v.boot.LastHandIn()
 			out.Disk = new(t.describe(v))
+			fromJob := out.Disk.Job != 0 && d.Outcome == ""
+			taken := fromJob && d.Force && out.Disk.Clients > 0
+			if taken && step.Do == life.Change { // noted first, so that the disk is never kept without it
+				t.noteTrouble(v, nodeapi.Trouble{Kind: nodeapi.Lost, Message: "the disk was taken from the job's guest, and kept"})
+			}
 			v, err = t.take(v.endingAs(outcomeOf(d, out.Disk.Clients > 0)), step)
 			if err != nil {
 				return out, err
 			}
-			switch {
-			case v == nil || out.Disk.Job == 0 || d.Outcome != "":
-			case d.Force && out.Disk.Clients > 0:
-				v = new(*v)
-				v.taken = true
-				t.setVM(d.VM, v)
-			default:
+			if v != nil && fromJob && !taken {
 				t.detached.addGivenUp(out.Disk.ID)
 			}
 			t.detached.save()

@@ -19,10 +19,11 @@
 //	none      attach                                  attached
 //	none      run                                     held
 //	attached  run --resume                            held
-//	attached  detach, or expiry                       none; kept if no process has used it since it was resumed
-//	held      the job ends, or detach --force         none; kept if it was kept before the job
+//	attached  detach, or expiry                       none; kept if no process has written to it since it was resumed
+//	held      the job ends, or detach --force         none; kept if the job had resumed it
 //	held      the job fails under --keep-on-failure   kept
 //	held      the job resumed it and never started    the state and time to live that the job found
+//	held      the job ends, and has written nothing   attached, if the job found it so
 //	kept      attach --resume, or run --resume        attached, or held
 //	kept      expiry                                  none
 //	any       detach --keep                           kept
@@ -31,6 +32,9 @@
 // With --fresh, a new disk replaces any that no other job holds. A job that vanishes has failed, unless it left a note that it
 // passed while the node was down. Each attach begins a tenancy with a new ID, even if it finds the same disk, and a detach that names
 // an earlier tenancy does nothing.
+//
+// A job that commits goes on holding its disk once that is kept, until it releases it or exits. Nobody else can then replace, resume
+// or discard the disk without force, and it does not expire. A release deletes it, unless it was resumed or somebody else has kept it.
 //
 // In any state, a disk is either served or refused. The node refuses a disk whose files or sockets it cannot open, or whose
 // writes may have been lost. Each command for the VM tries the disk again. So does the sweep, if the cause was an error of the host.
@@ -64,6 +68,13 @@
 // Such a disk is served as usual, but if no job holds it, a command deletes it only with --force. A job from another PID namespace
 // holds its disk until it reports its end, or until this run of the node has seen no use of the disk for 7 days.
 //
+// # Trouble
+//
+// Each disk has a ledger of its trouble, which lasts as long as the disk. A failure is in the ledger before the guest hears of it.
+// The file is written in the background, and until then the seal is blemished. A run that finds neither an unblemished seal nor the
+// like from a clean stop gives each disk that may have had a guest the trouble "unknown". A guest that a restart has cut off is trouble
+// too, unless it comes back and its arguments show that it waited.
+//
 // # Time to live
 //
 // A disk expires once nobody has used it for its time to live. The time starts again when the last client leaves, and with each attach,
@@ -71,7 +82,8 @@
 // have reached the device. For a disk in doubt it starts 7 days late.
 //
 // A default time to live never replaces one that was chosen for the disk, and never shortens another default. It does not apply to an
-// attached disk that a guest has used, because that VM may only be shut off.
+// attached disk that a guest has used, because that VM may only be shut off. A resume that no write follows never
+// shortens the time for which the disk is then kept.
 //
 // # Unsynced disks
 //

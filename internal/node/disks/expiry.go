@@ -21,9 +21,9 @@ const (
 // jobEnded reports whether a disk's job is over. One that the node cannot see, as after a restart of the container that held both,
 // counts as over once this run has seen nobody use its disk for clients.DoubtDelay.
 func (t *Table) jobEnded(v *vm) bool {
-	job := v.record.Job
-	if job == nil || !job.Process.OutOfSight() {
-		return job != nil && !job.Process.Alive()
+	job := v.record.Holder()
+	if job == nil || !job.OutOfSight() {
+		return job != nil && !job.Alive()
 	}
 	lastUse, unused := v.clients.UnusedSince()
 	return unused && time.Since(later(lastUse, t.config.Started)) > clients.DoubtDelay
@@ -41,7 +41,7 @@ func (v *vm) expiry() time.Time {
 // hadGuest reports whether a process may have used the disk since it was made or resumed.
 func (v *vm) hadGuest() bool {
 	lastUse, _ := v.clients.UnusedSince()
-	return v.clients.InDoubt() || !v.unclaimed() && (!lastUse.IsZero() || v.disk == nil || v.disk.Written())
+	return v.clients.InDoubt() || !v.unopened() && (!lastUse.IsZero() || v.disk == nil || v.disk.Written())
 }
 
 // renewed starts a disk's time to live again at the end of a step, since saving the record may have used up a short one.
@@ -68,8 +68,12 @@ func (t *Table) Sweep() {
 		t.dir.Reserve.Refill()
 		t.dir.VMReserve.Refill()
 		t.config.OnSweep()
-		_ = t.seal.Follow(t.owesMarker) // BeginRun has logged why the seal cannot be made
+		t.followSeal()
 		for _, v := range t.allVMs() {
+			v.noteStall()
+			if v.ledger.Unsaved() {
+				t.tasks.Go(v.ledger.TrySave)
+			}
 			if !t.jobEnded(v) && !v.expired() && !v.mayRecover() && !v.unsaved && !v.sockets.lost() && (v.refused != nil || !v.clients.Unnoted()) {
 				continue
 			}
@@ -92,7 +96,7 @@ func (t *Table) Sweep() {
 }
 
 // CatchUp ends a disk's tenancy if its job has vanished, and then deletes the disk if it has expired. An expired disk that was
-// resumed and never used is kept again instead. A disk that stays gets back any socket or client's marker that it lacks.
+// resumed and not written to is kept again instead. A disk that stays gets back any socket or client's marker that it lacks.
 func (t *Table) CatchUp(name string) error {
 	_, err := withVM(t.tasks.Context(), t, name, func(_ context.Context, v *vm) (*vm, error) {
 		if v == nil {
@@ -116,9 +120,9 @@ func (t *Table) followJob(v *vm) (*vm, error) {
 	if v == nil || !t.jobEnded(v) {
 		return v, nil
 	}
-	outcome, step := originapi.JobVanished, v.record.JobVanished()
-	if t.notedPassed(v) {
-		outcome, step = originapi.JobPassed, v.record.JobEnded(nodeapi.JobPassed)
+	outcome, step := originapi.JobVanished, t.facts(v).JobVanished()
+	if v.record.Job != nil && t.notedPassed(v) {
+		outcome, step = originapi.JobPassed, t.facts(v).JobEnded(nodeapi.JobPassed)
 	}
 	v = v.endingAs(outcome)
 	t.log.Info("a job has ended without detaching", "vm", v.record.Name, "kept", step.Do != life.Delete)

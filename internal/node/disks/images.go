@@ -135,12 +135,12 @@ func (t *Table) compare(ctx context.Context, r records.VM, wanted []wantedDisk, 
 // compareImage checks with the origins that ref still means the disk's image. A tag may have moved, or a rebuilt farm may have reused the name.
 func (t *Table) compareImage(ctx context.Context, vm string, d records.Disk, ref catalog.Ref, a nodeapi.Attach) (unsure bool, unlike error) {
 	byName := ref.Name != d.Tag
-	if a.Resume || byName && ref.Digest != "" {
+	if !a.Confirmed && (a.Resume || byName && ref.Digest != "") {
 		return d.Unsure, nil
 	}
 	now, err := t.images.Resolve(ctx, ref, a)
 	switch {
-	case byName && errors.Is(err, originapi.ErrRemoved): // a disk outlives its image's name
+	case byName && errors.Is(err, originapi.ErrRemoved) && !a.Confirmed: // a disk outlives its image's name
 		return d.Unsure, nil
 	case byName && retry.Worthwhile(err) && ctx.Err() == nil && !a.Confirmed:
 		return true, nil
@@ -149,7 +149,7 @@ func (t *Table) compareImage(ctx context.Context, vm string, d records.Disk, ref
 	}
 	t.images.Release(now)
 	if now.Name != d.Image {
-		return false, nodeapi.Conflict.Errorf("VM %s stands on %s, and %s has moved to %s: --fresh replaces its disk, and --resume goes on with it",
+		return false, nodeapi.Conflict.Errorf("VM %s stands on %s, and %s has moved to %s: --fresh replaces its disk, and --resume without --confirmed goes on with it",
 			vm, d.Image, ref.Name, now.Name)
 	}
 	if now.Digest != d.Digest {

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"time"
 
 	"swarmboot/internal/node/clients"
 	"swarmboot/internal/node/records"
@@ -29,13 +30,18 @@ const (
 // lastRun is what a starting node finds of the run before it.
 type lastRun struct {
 	stopped, sealed, rebooted bool
+	notedAllTrouble           bool
+	ended                     time.Time // the zero time if unknown; Serve sets it
 }
 
 func (t *Table) findLastRun() lastRun {
 	run := records.LastRun(vfs.OS, t.dir.Path())
 	t.seal = t.sealOf(run)
 	_, err := os.Stat(t.dir.Path(stoppedFile))
-	return lastRun{stopped: err == nil, sealed: t.seal.Found(), rebooted: run.Boot != "" && process.Boot() != "" && run.Boot != process.Boot()}
+	last := lastRun{stopped: err == nil, sealed: t.seal.Found(), rebooted: run.Boot != "" && process.Boot() != "" && run.Boot != process.Boot()}
+	// A seal beside the file of a stop is the later of the two, if that file could not be removed.
+	last.notedAllTrouble = last.sealed && clients.Unblemished(t.seal.Path) || !last.sealed && clients.Unblemished(t.dir.Path(stoppedFile))
+	return last
 }
 
 func (l lastRun) past() clients.Past {
@@ -51,15 +57,15 @@ func (l lastRun) past() clients.Past {
 
 func (t *Table) sealOf(run records.Run) *clients.Seal {
 	if t.config.SharedMemory == "" || run.Seal == "" {
-		return &clients.Seal{}
+		return &clients.Seal{Blemished: t.owesTrouble}
 	}
-	return &clients.Seal{Path: run.SealPath(t.config.SharedMemory)}
+	return &clients.Seal{Path: run.SealPath(t.config.SharedMemory), Blemished: t.owesTrouble}
 }
 
 // BeginRun replaces the last run's evidence with this one's. Call it once all sockets exist, since they need a full host's last inodes more.
 // A seal that was not found may still exist in some other container, so the new one gets a new name.
 func (t *Table) BeginRun() {
-	defer close(t.begun)
+	defer t.noteBegun()
 	for _, v := range t.allVMs() {
 		v.clients.NoteAgain()
 	}
@@ -70,7 +76,7 @@ func (t *Table) BeginRun() {
 		t.seal = t.sealOf(run)
 		unsealed = t.dir.Reserve.Do(func() error { return records.SetRun(vfs.OS, t.dir.Path(), run) })
 		if unsealed != nil {
-			t.seal, t.staleEvidence = &clients.Seal{}, records.DropRun(vfs.OS, t.dir.Path())
+			t.seal, t.staleEvidence = t.sealOf(records.Run{}), records.DropRun(vfs.OS, t.dir.Path())
 		}
 	}
 	if err := cmp.Or(unsealed, t.seal.Follow(t.owesMarker)); err != nil {
@@ -82,11 +88,28 @@ func (t *Table) BeginRun() {
 	}
 }
 
+// followSealOnceBegun leaves the seal to EndRun if the node stops before its run has begun.
+func (t *Table) followSealOnceBegun() {
+	if t.awaitBegin(t.tasks.Context()) {
+		t.followSeal()
+	}
+}
+
+// awaitBegin reports whether BeginRun had returned by the time that ctx ended.
+func (t *Table) awaitBegin(ctx context.Context) bool {
+	select {
+	case <-t.begun.Done():
+	case <-ctx.Done():
+	}
+	return t.begun.Err() != nil
+}
+
+// followSeal brings the seal up to date. BeginRun has logged why it cannot be made, and without it the next run is in doubt, which is safe.
+func (t *Table) followSeal() { _ = t.seal.Follow(t.owesMarker) }
+
 // withdrawEvidence removes every sign that all clients have markers. It must succeed before a client without one is served.
 func (t *Table) withdrawEvidence(ctx context.Context) error {
-	select {
-	case <-t.begun:
-	case <-ctx.Done():
+	if !t.awaitBegin(ctx) {
 		return net.ErrClosed
 	}
 	if err := cmp.Or(t.staleEvidence, t.seal.Break()); err != nil {
@@ -105,11 +128,11 @@ func (t *Table) EndRun() error {
 	if t.owesMarker() {
 		return t.seal.Break()
 	}
-	file, err := vfs.OS.OpenFile(t.dir.Path(stoppedFile), os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := vfs.OS.OpenFile(t.dir.Path(stoppedFile), os.O_WRONLY|os.O_CREATE|os.O_EXCL, t.seal.Mode())
 	if err == nil && errors.Join(file.Close(), vfs.OS.SyncDir(t.dir.Path())) == nil {
 		_ = t.seal.Break() // a seal that cannot be removed is still true
 	} else {
-		_ = t.seal.Follow(t.owesMarker) // if this fails too, the next run has its disks in doubt, which is safe
+		t.followSeal()
 	}
 	return nil
 }

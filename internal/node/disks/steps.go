@@ -30,17 +30,22 @@ func (t *Table) facts(v *vm) *life.Disk {
 	return &life.Disk{
 		State: v.record.State, VM: v.record.Name, User: v.record.User, Refused: v.usable(), Unread: v.unread,
 		Written: v.refused == nil && (writing || v.disk.Written()), InUse: len(v.clients.List()) > 0,
-		InDoubt: v.clients.InDoubt(), Unclaimed: v.unclaimed(),
+		InDoubt: v.clients.InDoubt(), Unclaimed: v.unclaimed(), WrittenInTenancy: v.ledger.Written().ID == v.record.ID,
 	}
 }
 
 const fileTimeLag = 20 * time.Millisecond // the most by which a file's time lags the clock
 
-// unclaimed reports whether the disk was kept and then resumed, and no process has used it since.
+// unclaimed reports whether the disk was kept and then resumed, and no process is known to have written to it since.
 func (v *vm) unclaimed() bool {
-	lastUse, unused := v.clients.UnusedSince()
 	r := v.record
-	return !r.Resumed.IsZero() && !r.Kept && r.Job == nil && unused && lastUse.Before(r.Resumed.Add(-fileTimeLag))
+	return !r.Resumed.IsZero() && !r.Kept && r.Job == nil && !v.ledger.Written().Resumed.Equal(r.Resumed)
+}
+
+// unopened reports whether no process has even connected to an unclaimed disk.
+func (v *vm) unopened() bool {
+	lastUse, unused := v.clients.UnusedSince()
+	return v.unclaimed() && unused && lastUse.Before(v.record.Resumed.Add(-fileTimeLag))
 }
 
 func (v *vm) usable() error {
@@ -82,7 +87,7 @@ func (t *Table) take(v *vm, step life.Step) (*vm, error) {
 			}
 		}
 		resumes := v.record.Kept && !record.Kept
-		if resumes { // every use of the kept disk must be clearly earlier than Resumed; see unclaimed
+		if resumes { // every use of the kept disk must be clearly earlier than Resumed; see unopened
 			v.clients.Close()
 			time.Sleep(fileTimeLag + time.Millisecond)
 			record.Resumed = time.Now()
@@ -105,7 +110,9 @@ func (v *vm) recordAfter(step life.Step) records.VM {
 	return record
 }
 
+// save makes a record durable. A kept disk gets no new trouble, so a later run doubts its ledger only if the record says so.
 func (t *Table) save(record records.VM) error {
+	record.OwesTrouble = record.Kept && t.vmNamed(record.Name).ledger.Owed()
 	if err := t.dir.VMReserve.Do(func() error { return t.folders.Update(record) }); err != nil {
 		return retry.Later(fmt.Errorf("saving the record of VM %s: %w", record.Name, err))
 	}
@@ -145,14 +152,15 @@ func (t *Table) withdraw(v *vm) error {
 	if !v.record.Kept {
 		t.detached.add(v.activity(), v.outcome) // before the VM leaves the reports, so that none lacks it
 	}
-	t.setVM(v.record.Name, &vm{record: v.record, unread: v.unread, clients: v.clients, refused: errDetaching})
+	t.setVM(v.record.Name, &vm{record: v.record, unread: v.unread, ledger: v.ledger, clients: v.clients, refused: errDetaching})
 	return v.close()
 }
 
 func (t *Table) discard(v *vm) error {
 	name := v.record.Name
 	_ = t.withdraw(v) // a failed flush loses only what is about to be deleted
-	if err := t.dir.VMReserve.Do(func() error { return t.folders.Remove(name) }); err != nil {
+	remove := func() error { return t.folders.Remove(name) }
+	if err := v.ledger.Remove(func() error { return t.dir.VMReserve.Do(remove) }); err != nil {
 		left := t.refuse(v.record, err)
 		left.unread = v.unread
 		t.setVM(name, left)

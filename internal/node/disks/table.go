@@ -1,6 +1,7 @@
 package disks
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"maps"
@@ -66,7 +67,8 @@ type Table struct {
 	seal *clients.Seal
 	// staleEvidence says why a sign that the last run left could not be removed. The next run would take it for this run's.
 	staleEvidence error
-	begun         chan struct{} // closed once seal and staleEvidence are this run's
+	begun         context.Context // ends once seal and staleEvidence are this run's
+	noteBegun     func()
 
 	mu         sync.Mutex
 	vms        map[string]*vm             // an entry changes only under its name's claim
@@ -83,8 +85,9 @@ func Open(config Config) (*Table, error) {
 	}
 	t := &Table{
 		config: config, dir: config.Dir, tasks: config.Tasks, log: config.Log, overlays: overlays, requests: device.NewBudget(config.Memory.Requests()),
-		begun: make(chan struct{}), vms: map[string]*vm{}, busy: map[string][]chan struct{}{}, arriving: map[string]int{},
+		vms: map[string]*vm{}, busy: map[string][]chan struct{}{}, arriving: map[string]int{},
 	}
+	t.begun, t.noteBegun = context.WithCancel(context.Background())
 	t.last = t.findLastRun()
 	t.detached = openDetached(t.dir.Path("detached.json"), config.Origins, t.log)
 	if err := t.findVMs(t.last.past()); err != nil {
@@ -116,6 +119,7 @@ func (t *Table) StopServing() error {
 			}
 			v.sockets.leaveFiles()
 			errs[i] = v.close()
+			_ = v.ledger.Save() // EndRun tells the next run of a failure
 		})
 	}
 	all.Wait()

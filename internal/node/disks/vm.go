@@ -17,6 +17,7 @@ import (
 	"swarmboot/internal/node/boot"
 	"swarmboot/internal/node/clients"
 	"swarmboot/internal/node/datadir"
+	"swarmboot/internal/node/ledger"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/node/slots"
@@ -30,9 +31,9 @@ import (
 // It is never changed once it is in Table.vms.
 type vm struct {
 	record  records.VM
-	unread  bool // the record cannot be read, and only its Name and User are set
-	unsaved bool // the record is newer than its file
-	taken   bool // it was kept by force, while a job's guest used it
+	unread  bool           // the record cannot be read, and only its Name and User are set
+	unsaved bool           // the record is newer than its file
+	ledger  *ledger.Ledger // the same for as long as the disk lasts
 	clients *clients.Set
 	outcome originapi.Outcome // set only on the copy that is about to be withdrawn
 	cutOff  time.Time         // when its guest lost the node; set only on the copy that is about to be served
@@ -108,12 +109,18 @@ func (t *Table) unserved(record records.VM, listeners sockets) *vm {
 	if record.Unsynced() {
 		files = vfs.WithoutSyncs(files)
 	}
-	past := t.past
-	if last := t.vmNamed(record.Name); last != nil && last.clients.Unnoted() { // the markers that the old set owed are lost with it
+	past, last := t.past, t.vmNamed(record.Name)
+	if last != nil && last.clients.Unnoted() { // the markers that the old set owed are lost with it
 		past = clients.MaybeUnnoted
 	}
 	known := clients.Load(files, t.folders.Clients(record.Name), past, t.v1Namespace(), t.log.With("vm", record.Name))
-	return &vm{record: record, sockets: listeners, clients: known}
+	v := &vm{record: record, sockets: listeners, clients: known}
+	if last != nil {
+		v.ledger = last.ledger
+	} else {
+		v.ledger = ledger.Open(t.guestFiles(), t.folders.Ledger(record.Name))
+	}
+	return v
 }
 
 func (t *Table) refuse(record records.VM, cause error) *vm {
@@ -128,10 +135,14 @@ func (t *Table) refuse(record records.VM, cause error) *vm {
 // restoreVMs serves what findVMs found, and notes how long each guest has done without its node.
 func (t *Table) restoreVMs(heartbeat health.Heartbeat, stopped bool) {
 	lastRan, known := heartbeat.Last()
+	if known {
+		t.last.ended = lastRan
+	}
 	mayHaveLostUses := !stopped && known && process.HostRestartedSince(lastRan)
 	var all sync.WaitGroup
 	for _, v := range t.allVMs() {
 		all.Go(func() {
+			t.noteRestart(v)
 			found := *v
 			if known && len(v.clients.List()) > 0 {
 				found.cutOff = later(lastRan, v.record.Since())
@@ -183,26 +194,39 @@ func (t *Table) serve(v *vm, b *boot.Boot) (*vm, error) {
 		return nil, err
 	}
 	connected := b.NoteAbsence(v.cutOff)
+	b.Meter.OnTrouble = func(trouble nodeapi.Trouble) { t.noteTrouble(v, trouble) }
+	dropped := func(cause error, served bool) {
+		if !errors.As(cause, new(stranger)) {
+			b.Meter.AddDrop(cause, served)
+		}
+	}
+	away := time.Since(later(t.last.ended, record.Since())) // the longest for which a guest can have done without the disk
 	admit := func(ctx context.Context, peer net.Conn) (device.Pass, error) {
 		connected()
-		return t.admit(ctx, v, peer, b.Meter)
+		return t.admit(ctx, v, peer, b.Meter, away)
 	}
 	var devices []*device.Device
 	for slot, d := range record.All() {
 		devices = append(devices, device.New(device.Config{
 			Name: nodeapi.ExportName(record.Name, d.Name), Disk: b.Meter.Disk(slots.NewDisk(disk, slot, d.Size)), ReadOnly: record.ReadOnly || record.Kept,
-			Admit: admit, OnRequest: t.config.OnRequest, OnRead: b.Meter.AddRead, OnDrop: b.Meter.AddDrop, Budget: t.requests, Log: t.log.With("vm", record.Name),
+			Admit: admit, OnRequest: t.config.OnRequest, OnRead: b.Meter.AddRead, OnDrop: dropped, OnRefusal: b.Meter.AddRefusal,
+			Budget: t.requests, Log: t.log.With("vm", record.Name),
 		}))
 	}
 	server := v.sockets.serve(devices)
-	return &vm{record: record, clients: v.clients, sockets: v.sockets, boot: b, disk: disk, server: server}, nil
+	return &vm{record: record, ledger: v.ledger, clients: v.clients, sockets: v.sockets, boot: b, disk: disk, server: server}, nil
 }
 
+// stranger marks the refusal of a user who has no right to the disk, which is no trouble of its guest's.
+type stranger struct{ error }
+
 // admit counts a connection as a client's, or says why it is not served.
-func (t *Table) admit(ctx context.Context, v *vm, peer net.Conn, meter *boot.Meter) (device.Pass, error) {
+func (t *Table) admit(ctx context.Context, v *vm, peer net.Conn, meter *boot.Meter, away time.Duration) (device.Pass, error) {
 	caller, err := nodeapi.Peer(peer)
 	if err == nil && v.record.Owner == nil { // the socket is open to all who may control the node
-		err = caller.May(v.record.Name, v.record.User)
+		if err := caller.May(v.record.Name, v.record.User); err != nil {
+			return nil, stranger{err}
+		}
 	}
 	if err := cmp.Or(err, caller.CheckVisible()); err != nil {
 		return nil, err
@@ -210,7 +234,7 @@ func (t *Table) admit(ctx context.Context, v *vm, peer net.Conn, meter *boot.Met
 	if err := t.checkFence(v, caller.Process); err != nil {
 		return nil, err
 	}
-	return meter.Admit(func() (*clients.Pass, error) {
+	pass, err := meter.Admit(func() (*clients.Pass, error) {
 		pass := v.clients.Admit(ctx, caller.Process)
 		if pass == nil {
 			return nil, net.ErrClosed
@@ -223,6 +247,10 @@ func (t *Table) admit(ctx context.Context, v *vm, peer net.Conn, meter *boot.Met
 		}
 		return pass, nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	return t.noting(pass, v, caller.Process, away), nil
 }
 
 // checkFence refuses a process that started before the disk's fence, unless it is already a client.
@@ -245,5 +273,6 @@ func (v *vm) close() error {
 		return v.sockets.Close()
 	}
 	defer v.boot.Close()
+	v.noteStall()
 	return errors.Join(v.server.Close(), v.disk.Close())
 }

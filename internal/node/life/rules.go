@@ -16,10 +16,12 @@ type Disk struct {
 	Written bool
 	InUse   bool
 	InDoubt bool // it may have a client that the node does not know of
-	// Unclaimed says that it was kept and then resumed, and that no process has used it since. The resume's caller may have failed.
+	// Unclaimed says that it was kept and then resumed, and that no process is known to have written to it since. The resume's caller may have failed.
 	Unclaimed bool
-	Refused   error // why it is not served
-	Unread    bool  // its record cannot be read, so State says nothing
+	// WrittenInTenancy says that a process is known to have written to a resumed disk under its present ID.
+	WrittenInTenancy bool
+	Refused          error // why it is not served
+	Unread           bool  // its record cannot be read, so State says nothing
 }
 
 // Host is what the rules need to know of the node.
@@ -89,11 +91,19 @@ func (h Host) make(a nodeapi.Attach, caller nodeapi.Caller) Step {
 	}
 	if a.UntilExit {
 		s.Job = &Job{Process: caller.Process, KeepOnFailure: a.KeepOnFailure}
+		s.Commit = commitOf(a, caller)
 		if !a.KeepOnFailure && caller.Process.Boot != "" && h.Mounting != "" { // both are needed to notice that unsynced writes were lost
 			s.Job.Unsynced, s.Job.Mounting = true, h.Mounting
 		}
 	}
 	return Step{Do: Make, Next: s, IfUnused: true}
+}
+
+func commitOf(a nodeapi.Attach, caller nodeapi.Caller) *Commit {
+	if !a.Commits {
+		return nil
+	}
+	return &Commit{Process: caller.Process, Wanted: a.Resume}
 }
 
 // resume begins a new tenancy, unless someone is copying the disk or booting from it.
@@ -102,7 +112,7 @@ func (d *Disk) resume(a nodeapi.Attach, caller nodeapi.Caller) Step {
 		d = &Disk{State: d.KeepAgain().Next}
 	}
 	next := d.newTenancy(a)
-	next.Kept = false
+	next.Kept, next.Commit = false, commitOf(a, caller)
 	if a.UntilExit {
 		next.Job = &Job{Process: caller.Process, KeepOnFailure: a.KeepOnFailure, Found: new(d.State), Pending: a.Pending}
 	}
@@ -144,26 +154,22 @@ func Detach(d *Disk, r nodeapi.Detach, caller nodeapi.Caller) (step Step, err er
 		return Step{}, nil
 	case d.Unread && (!r.Discard || r.ID != ""): // it may be kept, or another tenant's
 		return Step{}, d.Refused
-	case r.Outcome != "" && d.isJobs(r, caller):
+	case r.Release:
+		return d.release(r), nil
+	case r.Outcome != "" && d.Job != nil && d.isJobs(r, caller):
 		return d.JobEnded(r.Outcome), nil
 	case r.Outcome != "": // the job has already lost the disk
 		return Step{}, nil
 	case r.Keep && d.Refused != nil:
 		return Step{}, d.Refused
 	case r.Keep: // allowed while a job holds the disk, since the job's own commands may ask for it
-		next := d.withTTL(r.Lifetime)
-		if r.ID != "" && d.KeptTTL != nil && d.KeptTTLFrom == Default && next.TTL == *d.KeptTTL { // this keep undoes a resume, so the time to live counts as a default again
-			next.TTLFrom = Default
-		}
-		step = next.keep(r.Force && d.InUse || d.InDoubt)
-		step.IfUnused = !r.Force && !d.Kept
-		return step, nil
+		return d.keepAsAsked(r, caller), nil
+	case d.Kept && !r.Discard:
+		return Step{}, nil
 	case d.heldAgainst(caller) && !r.Force:
 		return Step{}, d.errHeld()
 	case r.Discard:
 		step.Do = Delete
-	case d.Kept:
-		return Step{}, nil
 	case d.Unclaimed && d.InDoubt && !r.Force:
 		return Step{}, InDoubt(d.VM)
 	case d.Unclaimed: // the caller may be cleaning up after a resume that failed
@@ -175,24 +181,66 @@ func Detach(d *Disk, r nodeapi.Detach, caller nodeapi.Caller) (step Step, err er
 	return step, nil
 }
 
-// JobEnded decides what becomes of a job's disk. A process that the job left behind loses it.
-func (s State) JobEnded(outcome nodeapi.Outcome) Step {
+func (d *Disk) keepAsAsked(r nodeapi.Detach, caller nodeapi.Caller) Step {
+	next := d.State
+	if d.Unclaimed && d.KeptTTL != nil { // the resume may have failed
+		next = next.withLongerTTL(*d.KeptTTL, d.KeptTTLFrom)
+	}
+	next = next.withTTL(r.Lifetime)
+	if r.ID != "" && d.KeptTTL != nil && d.KeptTTLFrom == Default && next.TTL == *d.KeptTTL { // this keep undoes a resume, so the time to live counts as a default again
+		next.TTLFrom = Default
+	}
+	if d.Commit != nil && !d.isJobs(r, caller) {
+		next.Commit = &Commit{Process: d.Commit.Process, Wanted: true}
+	}
+	step := next.keep(r.Force && d.InUse || d.InDoubt)
+	step.IfUnused = !r.Force && !d.Kept
+	return step
+}
+
+// release ends a job's hold on its kept disk.
+func (d *Disk) release(r nodeapi.Detach) Step {
 	switch {
-	case outcome == nodeapi.JobNotStarted && s.Job.Found != nil:
-		return change(*s.Job.Found)
+	case d.Commit == nil || !d.Kept:
+		return Step{}
+	case r.Discard && !d.Commit.Wanted:
+		return Step{Do: Delete, IfUnused: true}
+	}
+	next := d.State
+	next.Commit = nil
+	return change(next)
+}
+
+// JobEnded decides what becomes of a job's disk. A job deletes only a disk that it made. A process that it left behind loses the
+// disk, unless the job leaves that attached, as it found it.
+func (d *Disk) JobEnded(outcome nodeapi.Outcome) Step {
+	s, found := d.State, d.Job.Found
+	untouched := found != nil && !d.WrittenInTenancy
+	if untouched {
+		s = s.withLongerTTL(found.TTL, found.TTLFrom)
+	}
+	switch {
+	case outcome == nodeapi.JobNotStarted && found != nil:
+		return change(*found)
 	case outcome != nodeapi.JobPassed && s.Job.KeepOnFailure:
 		return s.keep(false)
+	case untouched && !found.Kept:
+		return change(*found)
 	default:
 		return s.end()
 	}
 }
 
-// JobVanished decides what becomes of the disk of a job whose process ended without reporting an outcome.
-func (s State) JobVanished() Step {
-	if s.Job.Pending {
-		return s.JobEnded(nodeapi.JobNotStarted)
+// JobVanished decides what becomes of the disk of a job whose process ended without reporting an outcome, or without releasing it.
+func (d *Disk) JobVanished() Step {
+	switch {
+	case d.Job == nil:
+		return d.release(nodeapi.Detach{})
+	case d.Job.Pending:
+		return d.JobEnded(nodeapi.JobNotStarted)
+	default:
+		return d.JobEnded(nodeapi.JobFailed)
 	}
-	return s.JobEnded(nodeapi.JobFailed)
 }
 
 func (d *Disk) mayBeUsedBy(caller nodeapi.Caller) error {
@@ -204,18 +252,19 @@ func (d *Disk) mayBeUsedBy(caller nodeapi.Caller) error {
 
 // isJobs reports whether a request is the holding job's. A node that has changed its PID namespace can tell only by the tenancy's ID.
 func (d *Disk) isJobs(r nodeapi.Detach, caller nodeapi.Caller) bool {
-	return d.Job != nil && (d.Job.Process.Is(caller.Process) || d.Job.Process.OutOfSight() && r.ID == d.ID)
+	holder := d.Holder()
+	return holder != nil && (holder.Is(caller.Process) || holder.OutOfSight() && r.ID == d.ID)
 }
 
 func (d *Disk) heldAgainst(caller nodeapi.Caller) bool {
-	return d.Job != nil && !d.Job.Process.Is(caller.Process)
+	return d.Holder() != nil && !d.Holder().Is(caller.Process)
 }
 
 func (d *Disk) errHeld() error {
-	if d.Job.Process.OutOfSight() {
-		return InUse(d.VM, fmt.Errorf("it belongs to a job that began while the node was in another PID namespace, as process %d there", d.Job.Process.PID))
+	if d.Holder().OutOfSight() {
+		return InUse(d.VM, fmt.Errorf("it belongs to a job that began while the node was in another PID namespace, as process %d there", d.Holder().PID))
 	}
-	return InUse(d.VM, fmt.Errorf("it belongs to the job of process %d", d.Job.Process.PID))
+	return InUse(d.VM, fmt.Errorf("it belongs to the job of process %d", d.Holder().PID))
 }
 
 // InDoubt is the refusal of a step that would delete a disk whose clients the node cannot be sure of.

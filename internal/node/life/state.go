@@ -19,6 +19,8 @@ type State struct {
 	Socket string `json:"socket"`
 	Kept   bool   `json:"kept"`
 	Job    *Job   `json:"job,omitempty"`
+	// Commit is set while a job that means to commit the disk holds it. Unlike Job, it lasts when the disk is kept.
+	Commit *Commit `json:"commit,omitempty"`
 	// Fence keeps out every process that had started by then, unless it is a client already. It is for a disk behind a path
 	// that an earlier disk had, which that disk's QEMU goes on dialling.
 	Fence process.Moment `json:"fence,omitzero"`
@@ -48,6 +50,36 @@ type Job struct {
 	Mounting string `json:"mounting,omitempty"`
 	// HostPID is only in records from before Process had a namespace. It says that the PID is of the host's own.
 	HostPID bool `json:"host_pid,omitempty"`
+}
+
+// Commit is a job's hold on a disk until it has published it.
+type Commit struct {
+	Process process.ID `json:"process"`
+	// Wanted says that the disk must outlast the commit, since the job resumed it or somebody else has asked to keep it.
+	Wanted bool `json:"wanted,omitempty"`
+}
+
+// Holder returns the process of the job that holds the disk, or nil.
+func (s State) Holder() *process.ID {
+	switch {
+	case s.Job != nil:
+		return &s.Job.Process
+	case s.Commit != nil:
+		return &s.Commit.Process
+	default:
+		return nil
+	}
+}
+
+// Inherited reports whether the disk has been resumed from an earlier tenant.
+func (s State) Inherited() bool { return !s.Resumed.IsZero() || s.found() != nil }
+
+// found returns the disk as it was before its job resumed it, or nil.
+func (s State) found() *State {
+	if s.Job == nil {
+		return nil
+	}
+	return s.Job.Found
 }
 
 // Step is what must happen to a VM's disk.
@@ -94,11 +126,6 @@ func (s State) Lost(boot, mounting string) bool {
 	return s.Unsynced() && (s.Job.Process.Boot != boot || s.Job.Mounting != mounting)
 }
 
-// wasKept reports whether the disk is kept, or was until its job resumed it.
-func (s State) wasKept() bool {
-	return s.Kept || s.Job != nil && s.Job.Found != nil && s.Job.Found.Kept
-}
-
 // keep ends the tenancy and keeps the disk. cutOff says that a process may still be using it, so that it needs a new socket.
 func (s State) keep(cutOff bool) Step {
 	if s.Job != nil || cutOff && !s.Kept {
@@ -108,9 +135,9 @@ func (s State) keep(cutOff bool) Step {
 	return change(s)
 }
 
-// end ends the tenancy, and deletes the disk unless it was kept.
+// end ends the tenancy, and deletes the disk unless it is kept, or its job did not make it.
 func (s State) end() Step {
-	if s.wasKept() {
+	if s.Kept || s.found() != nil {
 		return s.keep(false)
 	}
 	return Step{Do: Delete}

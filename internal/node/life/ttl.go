@@ -41,7 +41,7 @@ func outlasts(a, b time.Duration) bool { return b != 0 && (a == 0 || a > b) }
 // Expiry is when the time to live of a disk that nobody has used since lastUse ends, or the zero time.
 // A default was not chosen for this disk, so it does not apply to an attached one that a guest has used: that VM may only be shut off.
 func (s State) Expiry(lastUse time.Time, hadGuest bool) time.Time {
-	if s.TTL == 0 || s.Job != nil || s.TTLFrom == Default && !s.Kept && hadGuest {
+	if s.TTL == 0 || s.Holder() != nil || s.TTLFrom == Default && !s.Kept && hadGuest {
 		return time.Time{}
 	}
 	if lastUse.Before(s.Renewed) {
@@ -66,10 +66,18 @@ func (s State) withKeptTTL(before State) State {
 	return s
 }
 
-// KeepAgain undoes a resume that no process has followed.
+// KeepAgain undoes a resume that no write has followed.
 func (s State) KeepAgain() Step {
 	if s.KeptTTL != nil {
 		s.TTL, s.TTLFrom = *s.KeptTTL, s.KeptTTLFrom
 	}
 	return s.keep(false)
+}
+
+// withLongerTTL takes back a shortening of the time to live, by a resume that no write has followed.
+func (s State) withLongerTTL(before time.Duration, from Source) State {
+	if outlasts(before, s.TTL) {
+		s.TTL, s.TTLFrom = before, from
+	}
+	return s
 }

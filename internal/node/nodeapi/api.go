@@ -110,6 +110,8 @@ type Attach struct {
 	KeepOnFailure bool `json:"keep_on_failure,omitempty"` // the job's exit without a detach keeps the disk
 	// Pending has the job's exit leave a resumed disk as it was, until the job has called Start.
 	Pending bool `json:"pending,omitempty"`
+	// Commits has the job go on holding its disk once that is kept, until it releases it or exits.
+	Commits bool `json:"commits,omitempty"`
 }
 
 // Wait is WaitSeconds as a duration.
@@ -168,25 +170,6 @@ type Disk struct {
 	Activity originapi.VM `json:"activity"`
 }
 
-// Trouble is a way in which the host has let a guest down. It tells a broken host from a broken test.
-type Trouble struct {
-	Kind    TroubleKind `json:"kind"`
-	Message string      `json:"message"`
-}
-
-// TroubleKind is for programs to act on.
-type TroubleKind string
-
-// The kinds; docs/api.md describes them.
-const (
-	FailedWrites TroubleKind = "failed_writes"
-	FailedReads  TroubleKind = "failed_reads"
-	Stall        TroubleKind = "stall"
-	Refused      TroubleKind = "refused"
-	Lost         TroubleKind = "lost"
-	Dropped      TroubleKind = "dropped"
-)
-
 // Detach ends a VM's use of its disk.
 type Detach struct {
 	VM       string  `json:"vm"`
@@ -195,6 +178,7 @@ type Detach struct {
 	Discard  bool    `json:"discard,omitempty"` // delete it even if it is kept
 	ID       string  `json:"id,omitempty"`      // if set, a disk with any other counts as absent
 	Outcome  Outcome `json:"outcome,omitempty"` // the caller's job has ended, and the node decides what follows
+	Release  bool    `json:"release,omitempty"` // end the hold of a job that Commits; Discard then spares a disk that anyone else wants
 	Lifetime         // with Keep
 }
 

@@ -13,6 +13,7 @@ import (
 // Compare asks how a stopped VM's disk differs from its image.
 type Compare struct {
 	VM   string `json:"vm"`
+	ID   string `json:"id,omitempty"`   // if set, a disk with any other counts as absent
 	Disk string `json:"disk,omitempty"` // "" = the first
 	// Revision, if set, asks only for a failure if the disk may have changed since the reply that gave it.
 	Revision string `json:"revision,omitempty"`

@@ -45,6 +45,8 @@ func (a Attach) Check() error {
 		err = errors.New("the overlay limit is negative")
 	case a.KeepOnFailure && !a.UntilExit:
 		err = errors.New("keep_on_failure needs until_exit")
+	case a.Commits && !a.KeepOnFailure:
+		err = errors.New("commits needs keep_on_failure")
 	case a.Pending && (!a.UntilExit || !a.Resume):
 		err = errors.New("pending needs until_exit and resume")
 	}
@@ -61,6 +63,8 @@ func (d Detach) Check() error {
 		err = errors.New("a time to live needs --keep")
 	case !slices.Contains([]Outcome{"", JobPassed, JobFailed, JobNotStarted}, d.Outcome):
 		err = fmt.Errorf("%.40q is not a job's outcome", d.Outcome)
+	case d.Release && (d.ID == "" || d.Outcome != "" || d.Keep || d.Force):
+		err = errors.New("release needs id, and excludes outcome, keep and force")
 	case d.Outcome != "" && (d.Keep || d.Discard || d.Force):
 		err = errors.New("outcome excludes keep, discard and force")
 	}

@@ -21,6 +21,9 @@ import (
 // noVM is a name that no VM can have.
 const noVM = "-"
 
+// attachToCommit is another name of the call attach. A node that cannot vouch for a job's disk lacks it, and so says that it is of another release.
+const attachToCommit = "attach-to-commit"
+
 // Client is the Node that runs on the data folder Data.
 type Client struct {
 	Data string
@@ -48,6 +51,9 @@ func (c Client) Disk(ctx context.Context, vm string) (*Disk, error) {
 func (c Client) Attach(ctx context.Context, a Attach) (Disk, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, a.Wait()+longestCall, ErrGaveUp)
 	defer cancel()
+	if a.Commits {
+		return longCall[Disk](ctx, c, http.MethodPost, attachToCommit, a)
+	}
 	return longCall[Disk](ctx, c, http.MethodPost, "attach", a)
 }
 

@@ -47,10 +47,12 @@ func handler(n Node) http.Handler {
 		givenUp, err := n.GivenUp(r.Context(), r.PathValue("id"))
 		reply(w, givenUp, err)
 	})
-	handle("POST", "attach", command(forVisible(func(ctx context.Context, a Attach) (Attached, error) {
+	attach := command(forVisible(func(ctx context.Context, a Attach) (Attached, error) {
 		disk, err := n.Attach(ctx, a)
 		return disk.WithForms(), err
-	})))
+	}))
+	handle("POST", "attach", attach)
+	mux.Handle("POST /"+protocol+"/"+attachToCommit, attach)
 	handle("POST", "start", command(n.Start))
 	handle("POST", "detach", command(n.Detach))
 	handle("POST", "drain", command(n.Drain))

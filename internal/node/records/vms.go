@@ -22,7 +22,7 @@ import (
 	"swarmboot/internal/platform/vfs"
 )
 
-// VM binds a VM's name to its disks, the first of which is in its own fields. Only its State ever changes.
+// VM binds a VM's name to its disks, the first of which is in its own fields. Only its State and OwesTrouble ever change.
 type VM struct {
 	Name         string         `json:"name"`
 	Image        string         `json:"image"`
@@ -37,6 +37,8 @@ type VM struct {
 	User         *int           `json:"user,omitempty"` // who made it; nil if an earlier release did not record that
 	Attached     time.Time      `json:"attached"`
 	Disks        []Disk         `json:"disks,omitempty"` // after the first
+	// OwesTrouble says that the disk was kept while its ledger had trouble that was not saved.
+	OwesTrouble bool `json:"owes_trouble,omitempty"`
 	life.State
 }
 
@@ -130,6 +132,9 @@ func (s *VMs) Overlay(name string) string { return filepath.Join(s.dir, name, "o
 
 // Clients is the folder that says which processes use a VM's disk.
 func (s *VMs) Clients(name string) string { return filepath.Join(s.dir, name, "clients") }
+
+// Ledger is the file that says what a VM's guests have been through.
+func (s *VMs) Ledger(name string) string { return filepath.Join(s.dir, name, "ledger.json") }
 
 // Load reads a VM's record.
 func (s *VMs) Load(name string) (VM, error) {

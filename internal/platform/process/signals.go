@@ -1,6 +1,7 @@
 package process
 
 import (
+	"context"
 	"os"
 	"os/signal"
 	"runtime"
@@ -67,6 +68,11 @@ func catch() chan os.Signal {
 		}
 	}
 	return signals
+}
+
+// UntilStopped returns a context that ends on any signal that tells a job to stop, unless that is ignored.
+func UntilStopped(parent context.Context) (_ context.Context, stop func()) {
+	return signal.NotifyContext(parent, slices.DeleteFunc([]os.Signal{syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGQUIT}, signal.Ignored)...)
 }
 
 // collect empties the channel, once the signals that have been sent to this process have reached it.

@@ -1,0 +1,125 @@
+package disks
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"swarmboot/internal/disk/device"
+	"swarmboot/internal/node/ledger"
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/process"
+)
+
+// This file keeps the disks' ledgers up to date.
+
+// longestRedial is the longest pause between QEMU's attempts to reconnect. It doubles up to that, from a second.
+const longestRedial = 16 * time.Second
+
+// trouble lists how the host has failed the VM's guests. It is never nil, so that JSON shows a list.
+func (v *vm) trouble(activity originapi.VM) []nodeapi.Trouble {
+	all := []nodeapi.Trouble{}
+	if v.boot != nil {
+		all = append(all, v.boot.Trouble(activity)...) // these have the latest figures
+	} else if v.refused != nil && !v.detaching() {
+		all = append(all, nodeapi.Trouble{Kind: nodeapi.Refused, Message: fmt.Sprintf("the disk is not served: %v", v.refused)})
+	}
+	for _, noted := range v.ledger.Trouble(!v.record.Kept) {
+		if !slices.ContainsFunc(all, func(t nodeapi.Trouble) bool { return t.Kind == noted.Kind }) {
+			all = append(all, noted)
+		}
+	}
+	return all
+}
+
+// noteTrouble must come before a guest hears of a failure. What befalls the readers of a kept disk does it no harm.
+func (t *Table) noteTrouble(v *vm, trouble nodeapi.Trouble) {
+	if !v.record.Kept {
+		v.ledger.Note(trouble)
+		t.secure(v.ledger)
+	}
+}
+
+// noteStall copies a stall to the ledger. No event marks one, since it may still be going on.
+func (v *vm) noteStall() {
+	if v.boot == nil || v.record.Kept {
+		return
+	}
+	if stall, stalled := v.boot.Stall(); stalled {
+		v.ledger.Note(stall)
+	}
+}
+
+// secure has a changed ledger saved, without waiting for the device. If the node ends first, its next run finds the seal blemished or broken.
+func (t *Table) secure(l *ledger.Ledger) {
+	if l.Owed() {
+		t.followSealOnceBegun()
+	}
+	if !l.Unsaved() {
+		return
+	}
+	_, end, err := t.tasks.Begin(context.Background())
+	if err != nil { // StopServing saves it
+		return
+	}
+	go func() {
+		defer end()
+		l.TrySave() // the sweep tries again
+		t.followSealOnceBegun()
+	}()
+}
+
+func (t *Table) owesTrouble() bool {
+	return slices.ContainsFunc(t.allVMs(), func(v *vm) bool { return v.ledger.Owed() })
+}
+
+// noteRestart notes what the last run's end may have done to a disk's guests. It must come before their markers are pruned.
+func (t *Table) noteRestart(v *vm) {
+	if !v.record.Kept {
+		v.ledger.Await(v.clients.Stranded())
+	}
+	if !t.last.notedAllTrouble && (!v.record.Kept || v.record.OwesTrouble) {
+		v.ledger.Note(nodeapi.Trouble{Kind: nodeapi.Unknown, Message: "the node's last run left no sign that it had noted every request that failed"})
+	}
+	v.ledger.TrySave()
+}
+
+// notingPass tells a disk's ledger of a connection's handshake and of its first write.
+type notingPass struct {
+	device.Pass
+	arrived, writes func()
+}
+
+func (t *Table) noting(pass device.Pass, v *vm, guest process.ID, away time.Duration) device.Pass {
+	latest := func() *vm { return cmp.Or(t.vmNamed(v.record.Name), v) }
+	waited := func() bool {
+		disk := t.withSockets(nodeapi.Disk{Disks: make([]nodeapi.NamedDisk, len(v.record.Disks))}, v.record)
+		return disk.IsAwaitedBy(guest.Arguments(), away+min(away+time.Second, longestRedial))
+	}
+	return notingPass{pass, func() {
+		v.ledger.Arrived(guest, waited)
+		t.secure(v.ledger)
+	}, sync.OnceFunc(func() {
+		if r := latest().record; r.Inherited() { // nothing depends on the writes to any other disk
+			v.ledger.NoteWrite(ledger.Tenancy{ID: r.ID, Resumed: r.Resumed})
+			t.secure(v.ledger)
+		}
+	})}
+}
+
+func (p notingPass) Follow(presence func() device.Presence) {
+	p.Pass.Follow(presence)
+	p.arrived()
+}
+
+func (p notingPass) MayWrite() error {
+	err := p.Pass.MayWrite()
+	if err == nil {
+		p.writes()
+	}
+	return err
+}

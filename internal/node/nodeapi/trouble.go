@@ -1,0 +1,63 @@
+package nodeapi
+
+import (
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"swarmboot/internal/platform/lazy"
+)
+
+// Trouble is a way in which the host has let a guest down. It tells a broken host from a broken test.
+type Trouble struct {
+	Kind    TroubleKind `json:"kind"`
+	Message string      `json:"message"`
+	Earlier bool        `json:"earlier,omitempty"` // it is from before the disk was last resumed
+}
+
+// TroubleKind is for programs to act on.
+type TroubleKind string
+
+// The kinds; docs/api.md describes them.
+const (
+	FailedWrites TroubleKind = "failed_writes"
+	FailedReads  TroubleKind = "failed_reads"
+	Stall        TroubleKind = "stall"
+	Refused      TroubleKind = "refused"
+	Lost         TroubleKind = "lost"
+	Dropped      TroubleKind = "dropped"
+	CutOff       TroubleKind = "cut_off"
+	Unknown      TroubleKind = "unknown"
+)
+
+// Harms reports whether the disk may lack something that its guest meant to write.
+func (t Trouble) Harms() bool { return t.Kind != Stall }
+
+// NamesSocket goes by the socket's own name, which is unique, and which no form has to escape.
+func NamesSocket(text, socket string) bool {
+	return socket != "" && strings.Contains(text, filepath.Base(socket))
+}
+
+var reconnectDelay = lazy.Regexp(`reconnect-delay\W+(\d+)`)
+
+// IsAwaitedBy reports whether a client's arguments show that its requests to each of the disks outlast so long a break.
+// Nothing else does: one that fails them until it has reconnected looks the same to the node.
+func (d Disk) IsAwaitedBy(arguments []string, away time.Duration) bool {
+	named := false
+	for _, one := range d.All() {
+		waits := slices.ContainsFunc(arguments, func(argument string) bool {
+			if delay := reconnectDelay().FindStringSubmatch(argument); delay != nil && NamesSocket(argument, one.Socket) {
+				seconds, _ := strconv.ParseFloat(delay[1], 64) // it is all digits
+				return seconds > away.Seconds()
+			}
+			return NamesSocket(argument, one.VhostUser)
+		})
+		if !waits && slices.ContainsFunc(arguments, func(argument string) bool { return NamesSocket(argument, one.Socket) }) {
+			return false
+		}
+		named = named || waits
+	}
+	return named
+}
