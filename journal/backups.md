@@ -27,9 +27,9 @@ The locked round reads the records and tombstones, then the log, and then lists 
 
 **Every backup is a new folder.** Updating one folder in place is the usual way to be incremental. But it would copy a mistaken `rm` and `gc` over the only good backup. Hard links to the last backup save as much, and destroy nothing.
 
-**The check is the store's scrub.** Its receipts are linked along with the packs, so an incremental backup reads only the new packs, and each old one again after three days.
+**The check is that of `verify`.** At first it was the store's scrub, whose linked receipts let an incremental backup read only the new packs. That [vouched for rot](bugs/X197-reused-pack-and-restored-record.md), and its list of images [had drifted](bugs/N1542-backup-passes-without-a-disks-image.md) from that of `verify`. The numbers below are from before that change.
 
-**The moment is one origin's.** With a witness, a change can be made before this origin has saved it, so a backup may lack a change that had just returned. The test allows that only there.
+**The moment is the farm's.** At first it was one origin's, so [a dead origin's backups passed for ever](bugs/X111-backup-of-lagging-origin-exits-0.md). The command now asks a majority what the copy must have.
 
 ## Numbers
 

@@ -21,6 +21,8 @@ and once before their first message of the log. So a member on a backup has the 
 
 ## Decisions
 
+**Success takes two copies.** One was [lost with a disk](bugs/X129-revocation-is-less-durable-than-a-tag.md). A majority would add nothing against the loss of one disk, and a farm of five can work with two.
+
 **Only the farm's key revokes.** A revocation is for good, and a publisher's key is the likeliest to leak. Letting a key revoke itself was tempting, but one host could then shut out all
 that share its key. Whoever replaces a key needs the farm's key anyway.
 
@@ -57,3 +59,4 @@ within 20 ms of resuming. That run found a fault: a paused host had dropped out 
 
 A renewed key leaves its old connections open, so they all close in the second in which the old key ends. I expected a stall. With that happening to both origins and 8 hosts that
 read without pause, none of 95,397 reads failed, and none took over 300 ms. So connections are not retired gradually.
+A key of another label [closes them at once](bugs/N1600-connections-outlive-the-key.md).

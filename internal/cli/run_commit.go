@@ -13,6 +13,7 @@ import (
 
 	"swarmboot/internal/cli/config"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -94,6 +95,9 @@ func parseCommit(arguments []string, outcome nodeapi.Outcome) (*commitCommand, e
 	}
 	if len(commit.To) == 0 {
 		return commit, nil
+	}
+	if ring, err := keys.Load(commit.Key); err == nil && outcome == nodeapi.JobPassed && ring.Problem() != nil {
+		return nil, ring.Problem()
 	}
 	client, err := commit.connect(false) // which checks the key, and calls nobody
 	if err == nil {

@@ -40,3 +40,10 @@ while every origin is up. A host of an earlier release can still be spoken for, 
   of an earlier release drops the hash from the rows that it passes on.
 - Forgetting the old ID at the check-in. Another origin may have a higher horizon for it, or a statement from a copy.
 - A certificate for each host would also allow revoking one alone. That is a feature, and changes how every farm is set up.
+
+## What stays open
+
+A node's key can still check in under another host's address, which changes that entry of the roster, and can hold back `gc` by
+saying that it has a disk. No key says which addresses are its holder's, and a disk's image must be spared on its host's word.
+Refusing a second label at an address was rejected, since a thief who called first would then lock the true host out. `revoke` and
+`forget` end both. `test/known/x15-node-key-takes-another-hosts-place.sh` is expected to fail.

@@ -12,5 +12,9 @@ archive with a forged partition table can cost `publish` minutes.
 ## Why it breaks no promise
 
 The kernel lets no user signal another's process, so nothing in `run` can do it. `run` names the process that it could not end,
-and `docs/hosts.md` states the condition beside the promise. Unpacking stays within the bound that `docs/publishing.md` gives, and
+and `internal/cli/doc.go` states the condition beside the promise. Unpacking stays within the bound that `docs/publishing.md` gives, and
 `--size` narrows it.
+
+## Test
+
+`test/known/x20-process-of-another-user-outlives-run.sh` is expected to fail.

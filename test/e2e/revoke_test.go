@@ -272,6 +272,7 @@ func TestAKeyWarnsAndThenExpires(t *testing.T) {
 	o.on(last).comesToSay("status", "no origin can be reached", "brief expired at")
 	o.originsCount(2)
 	o.fails("farm --key brief.key", 1, "brief expired at")
+	o.fails("run busy --commit next --key brief.key -- true", 2, "brief expired at")
 	guestsGoOn()
 	o.giveKey("renewed.key", last.Only())
 	o.originsCount(3)

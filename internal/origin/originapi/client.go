@@ -118,9 +118,6 @@ func briefly(ctx context.Context, origins ...string) (context.Context, context.C
 
 // dial makes a connection that Close ends, whether or not net/http thinks it idle.
 func (c *Client) dial(ctx context.Context, _, addr string) (net.Conn, error) {
-	if err := c.ring.CheckLive(); err != nil { // or an origin that is down would make this look like an outage, which may pass
-		return nil, fmt.Errorf("%w: this side's key %w", keys.ErrWrongKey, err)
-	}
 	raw, err := gate.Dial(ctx, addr)
 	if err != nil {
 		return nil, err

@@ -79,6 +79,21 @@ func (c *Client) LearnRevocations(ctx context.Context) {
 	}
 }
 
+// checkKeys precedes a lookup. A host that one origin has shut out must not take another's silence for an outage, and start a
+// guest whose pieces it cannot get.
+func (c *Client) checkKeys(ctx context.Context) error {
+	if c.ledger == nil {
+		c.LearnRevocations(ctx)
+		return nil
+	}
+	for _, why := range c.absent.Range {
+		if err, _ := why.(error); errors.Is(err, keys.ErrOwnKeyEnded) {
+			return err
+		}
+	}
+	return nil
+}
+
 // revocationSums are a host's and an origin's.
 type revocationSums struct{ host, origin string }
 

@@ -47,6 +47,13 @@ func (r *Roster) Warm(o originapi.WarmOrder) originapi.WarmProgress {
 	return progress
 }
 
+// HasOrder reports whether Warm has lately been given an order.
+func (r *Roster) HasOrder(id string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.ContainsFunc(r.orders, func(known order) bool { return known.ID == id })
+}
+
 // displaced reports whether a host in service has forgotten an order for later ones. It needs mu.
 func (r *Roster) displaced(id string) bool {
 	for _, e := range r.hosts {

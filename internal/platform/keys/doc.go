@@ -9,18 +9,18 @@
 //
 // A daemon notices a changed key file within a second. It keeps its old key if the new one is unreadable, damaged or for another role.
 // Errors name a farm by the eight hexadecimal digits that keygen prints. Each machine judges an expiry by its own clock, and closes that
-// key's connections within 2 s of it.
+// key's connections within 2 s of it. A machine whose key gets another label or farm closes all its connections, and makes new ones.
 //
 // # Revocations
 //
 // A farm's key revokes only the keys that it issued. A revocation needs one origin and no majority, because every daemon keeps all
-// revocations and passes them on. So one host is enough to teach a farm that is restored from older backups. The command succeeds once a
-// member has saved the revocation. It then names the members and hosts that have not confirmed it after 5 s, except hosts that have been
-// missing for over five minutes.
+// revocations and passes them on. So one host is enough to teach a farm that is restored from older backups. The command succeeds once two
+// members have saved the revocation, or the only one. It then names the members and hosts that have not confirmed it after 5 s, except
+// hosts that have been missing for over five minutes.
 //
 // Unless it is forced, the command refuses a label that an origin or a witness uses, or may use if it is down. It also refuses one that
 // several hosts use if they are over half of those that are up, and one that has never called the farm, which is probably mistyped.
 //
-// Commands keep no revocations. One that changes the farm learns of a revoked origin key from any other origin that answers. Otherwise a
-// command trusts such a key at an origin's own address.
+// Commands keep no revocations. Before one takes an origin's word, it asks every origin that it names for theirs, and waits a second
+// after the first answer for the others.
 package keys

@@ -18,6 +18,9 @@ var ErrWrongKey = errors.New("wrong key")
 // ErrPeerKeyEnded is the ErrWrongKey of a machine of this farm whose key has expired or is revoked. Nothing is wrong on this side.
 var ErrPeerKeyEnded = fmt.Errorf("%w: the other side's key", ErrWrongKey)
 
+// ErrOwnKeyEnded is the ErrWrongKey of a client whose own key has expired or is revoked.
+var ErrOwnKeyEnded = fmt.Errorf("%w: this side's key", ErrWrongKey)
+
 var (
 	errRevoked = errors.New("has been revoked")
 	errExpired = errors.New("expired")
@@ -52,7 +55,7 @@ func (r *Ring) Client(as, want Role) (*tls.Config, error) {
 		if request.SupportsCertificate(k.certs[as]) != nil {
 			return nil, k.untrusted()
 		} else if err := k.checkOwn(request); err != nil {
-			return nil, fmt.Errorf("%w: this side's key %w", ErrWrongKey, err)
+			return nil, fmt.Errorf("%w %w", ErrOwnKeyEnded, err)
 		}
 		return k.certs[as], nil
 	}
