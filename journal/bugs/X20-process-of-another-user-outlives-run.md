@@ -12,7 +12,7 @@ archive with a forged partition table can cost `publish` minutes.
 ## Why it breaks no promise
 
 The kernel lets no user signal another's process, so nothing in `run` can do it. `run` names the process that it could not end,
-and `internal/cli/doc.go` states the condition beside the promise. Unpacking stays within the bound that `docs/publishing.md` gives, and
+and `docs/hosts.md` states the condition beside the promise. Unpacking stays within the bound that `docs/publishing.md` gives, and
 `--size` narrows it.
 
 ## Test

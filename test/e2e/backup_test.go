@@ -1,17 +1,21 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
+	"swarmboot/internal/image/store"
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/origin/beside"
+	"swarmboot/internal/platform/vfs"
 	"swarmboot/test/must"
 )
 
@@ -195,10 +199,10 @@ func TestABackupCopiesAgainAPackThatHasRottedInTheLastOne(t *testing.T) {
 func TestAnAttemptAtABackupGoesOnlyForABetterOne(t *testing.T) {
 	t.Parallel()
 	o := operatorOf(t, rig.Config{Hosts: 1, Origins: 1})
-	for n, store := range []string{"store", "store", "replaced"} {
+	for n, folder := range []string{"store", "store", "replaced"} {
 		name := fmt.Sprint("rc", n)
 		o.image(name+".raw", fmt.Sprint(smallImage, n+1))
-		o.run("publish " + name + ".raw --origins none --name " + name + " --store " + store)
+		o.run("publish " + name + ".raw --origins none --name " + name + " --store " + folder)
 	}
 	wantLeft := func(out string, want int) {
 		t.Helper()
@@ -267,4 +271,30 @@ func TestABackupsRevocationsOutlastDamageToOneFile(t *testing.T) {
 	o.start(o.Origins)
 	o.refuseLeakedKey(o.Origins)
 	o.logs(o.Origins[0], "revoke --list")
+}
+
+func TestVerifyLeavesANewRecordToTheOrigin(t *testing.T) {
+	t.Parallel()
+	o := operatorOf(t, rig.Config{Hosts: 1, Origins: 1}).up()
+	o.publish("rc", smallImage+"1")
+	dir := o.Origins[0].Data
+	must.Pass(t, o.Origins.Stop(), os.Remove(filepath.Join(dir, "images/rc.json")))
+	defer must.Get(store.Claim(vfs.OS, dir))() // as an origin that is about to write it
+	o.run("verify --origins none --store "+dir, " 0 damaged")
+}
+
+func TestVerifyAndBackupExcuseAnImageThatWasNeverSafe(t *testing.T) {
+	t.Parallel()
+	o := operatorOf(t, rig.Config{Hosts: 1, Origins: 1}).up()
+	ctx, kill := context.WithCancel(t.Context())
+	defer kill()
+	t.Log("the publish ends with:", o.publishEarly(ctx, o.image("rc.raw", "gen:16MiB"), withholding, func(store.Record) { kill() }))
+	for _, out := range []string{"live", "removed"} {
+		o.run("verify --origins none --store "+o.Origins[0].Data, " 0 damaged")
+		done := runJSON[beside.BackedUp](o, "backup --store "+o.Origins[0].Data+" --out "+out)
+		if named := slices.Contains(done.Unfinished, "rc"); named != (out == "live") {
+			t.Errorf("with the image %s, the backup is %+v", out, done)
+		}
+		o.eventually("rm rc")
+	}
 }

@@ -72,32 +72,40 @@ func (w withheld) Add(name piece.Name, stored []byte, content store.Content) err
 	return nil
 }
 
+func withholding(u *upload.Upload) publish.Destination { return withheld{u} }
+
+// publishEarly publishes an image as rc, through what a test makes of the upload.
+func (o operator) publishEarly(ctx context.Context, image []byte, through func(*upload.Upload) publish.Destination, bootable func(store.Record)) error {
+	var origins []string
+	for _, origin := range o.Origins {
+		origins = append(origins, origin.Addr)
+	}
+	client := must.Get(originapi.NewClient(origins, must.Get(keys.Load(o.path("farm.key"))), keys.Publisher))
+	defer client.Close()
+	_, err := publish.Run(ctx, publish.Config{Stream: bytes.NewReader(image), Name: "rc", To: func(ctx context.Context) (publish.Destination, error) {
+		u, err := upload.Start(ctx, client, upload.Options{Name: "rc", Early: true, Bootable: bootable})
+		return through(u), err
+	}})
+	return err
+}
+
 func TestAnExportWaitsForAnEarlyImagesUpload(t *testing.T) {
 	t.Parallel()
 	o := newOperator(t, 1).up()
 	image := o.image("rc.raw", "gen:16MiB")
-	client := must.Get(originapi.NewClient([]string{o.Origins[0].Addr, o.Origins[1].Addr}, must.Get(keys.Load(o.path("farm.key"))), keys.Publisher))
-	defer client.Close()
-	publishEarly := func(ctx context.Context, through func(*upload.Upload) publish.Destination, bootable func(store.Record)) error {
-		_, err := publish.Run(ctx, publish.Config{Stream: bytes.NewReader(image), Name: "rc", To: func(ctx context.Context) (publish.Destination, error) {
-			u, err := upload.Start(ctx, client, upload.Options{Name: "rc", Early: true, Bootable: bootable})
-			return through(u), err
-		}})
-		return err
-	}
 	export := o.command(t.Context(), "export rc copy.raw --log-level info")
 	export.Stderr = nil
 	said := bufio.NewScanner(must.Get(export.StderrPipe()))
 	ctx, kill := context.WithCancel(t.Context())
 	defer kill()
-	t.Log("the first publish ends with:", publishEarly(ctx, func(u *upload.Upload) publish.Destination { return withheld{u} }, func(store.Record) {
+	t.Log("the first publish ends with:", o.publishEarly(ctx, image, withholding, func(store.Record) {
 		defer kill()
 		must.Pass(t, export.Start())
 		for said.Scan() && !strings.Contains(said.Text(), "waiting for the image's upload") {
 			t.Log(said.Text())
 		}
 	}))
-	must.Pass(t, publishEarly(t.Context(), func(u *upload.Upload) publish.Destination { return u }, func(store.Record) {}))
+	must.Pass(t, o.publishEarly(t.Context(), image, func(u *upload.Upload) publish.Destination { return u }, func(store.Record) {}))
 	must.Pass(t, export.Wait())
 	tool(t, "cmp", o.path("rc.raw"), o.path("copy.raw"))
 }
