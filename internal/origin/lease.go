@@ -43,10 +43,13 @@ func (o *Origin) lease(w http.ResponseWriter, r *http.Request) error {
 	id := originapi.LeaseOf(r)
 	if id == "" {
 		return refused("the lease has no ID")
-	} else if err := o.leases.places.Acquire(r.Context(), 1); err != nil {
-		return err
 	}
-	defer o.leases.places.Release(1)
+	if !o.leases.hasPlace(id) {
+		if err := o.leases.places.Acquire(r.Context(), 1); err != nil {
+			return err
+		}
+		defer o.leases.places.Release(1)
+	}
 	held, err := o.store.NewLease(r.Context())
 	if err != nil {
 		return err
@@ -62,6 +65,18 @@ func (o *Origin) lease(w http.ResponseWriter, r *http.Request) error {
 		<-r.Context().Done()
 	}
 	return nil
+}
+
+// hasPlace reports whether an upload has a lease here already, under another of this origin's addresses. Waiting for a second place
+// could last for ever.
+func (all *leases) hasPlace(id string) bool {
+	count := 0
+	for other := range all.open.Range {
+		if originapi.UploadOf(other.(string)) == originapi.UploadOf(id) {
+			count++
+		}
+	}
+	return count > 0 && count < originapi.MaxOrigins
 }
 
 // of returns the lease that a request names.

@@ -20,6 +20,7 @@ import (
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/internal/upload"
 	"swarmboot/test/must"
 )
@@ -70,12 +71,14 @@ func TestNoNameIsBoundToPiecesThatGCHasFreed(t *testing.T) {
 }
 
 // holdLease keeps a lease open until ctx ends, and returns a publisher's request that names it.
-func (s *site) holdLease(ctx context.Context) *http.Request {
+func (s *site) holdLease(ctx context.Context) *http.Request { return s.holdLeaseAs(ctx, "a") }
+
+func (s *site) holdLeaseAs(ctx context.Context, id string) *http.Request {
 	t := s.rig.t
 	var leasing sync.WaitGroup
 	t.Cleanup(leasing.Wait)
 	request := httptest.NewRequestWithContext(context.WithValue(ctx, callerKey{}, caller{Holder: keys.Holder{Role: keys.Publisher}}),
-		http.MethodPost, originapi.PathLease+"?lease=a", nil)
+		http.MethodPost, originapi.PathLease+"?lease="+id, nil)
 	leasing.Go(func() { _ = s.lease(patientWriter{httptest.NewRecorder()}, request) })
 	eventually(t, "the lease is open", func() bool {
 		lease, _ := s.leases.of(request)
@@ -107,6 +110,25 @@ func TestGCKeepsWhatAProvedCommitHasOfItsParent(t *testing.T) {
 	must.Get(s.ready(s.holdLease(t.Context()), originapi.Ready{Record: record, Extent: originapi.Sound}))
 	if must.Get(s.store.Collect(t.Context(), store.Plan{Free: []string{"parent"}})); !s.hasData(record) {
 		t.Error("gc freed it")
+	}
+}
+
+func TestAnUploadTakesOnePlaceUnderAllOfAnOriginsAddresses(t *testing.T) {
+	t.Parallel()
+	s := newRig(t, 1).origins[0]
+	must.Pass(t, s.leases.places.Acquire(t.Context(), maxLeases-1))
+	s.holdLeaseAs(t.Context(), "a@first:1")
+	s.holdLeaseAs(t.Context(), "a@second:1")
+}
+
+func TestNoNameIsBoundOnPacksWhoseFolderIsUnsynced(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	s, record := r.origins[0], r.publish("first", tinyImage)
+	s.failOn(func(op crashfs.Op) bool { return op.Kind == crashfs.SyncDir && strings.HasSuffix(op.Path, "packs") })
+	record.Name = "second"
+	if _, err := s.ready(s.holdLease(t.Context()), originapi.Ready{Record: record, Extent: originapi.Whole}); err == nil {
+		t.Error("the origin vouches for packs whose names it has not synced")
 	}
 }
 

@@ -129,6 +129,9 @@ func (o *Origin) ready(r *http.Request, asked originapi.Ready) (none struct{}, _
 		err = refused("no upload has the extent %.20q", asked.Extent)
 	}
 	if err == nil {
+		err = o.store.SyncPacks()
+	}
+	if err == nil {
 		lease.readied.Store(&asked)
 		o.catalog.Nudge() // a job may be waiting for a name that an earlier try has bound
 	} else if !errors.Is(err, store.ErrIncomplete) && !errors.Is(err, originapi.ErrRefused) {

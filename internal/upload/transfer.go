@@ -70,16 +70,16 @@ func startTransfer(ctx context.Context, q originapi.Quorum, options Options, rel
 	u.ctx, u.fail = context.WithCancelCause(ctx)
 	u.id, u.bulk = rand.Text(), q.Apart(u.ctx)
 	showing := originapi.Showing{Audience: options.Audience, Upload: rand.Text()}
-	// All publishers take the leases in one order, so they cannot wait for each other.
-	for _, origin := range u.origins {
-		ctx := u.dealWith(u.ctx, origin)
-		if lease, err := u.lease(origin).Take(ctx); err == nil {
+	for _, origin := range q.InLeaseOrder() {
+		if lease, err := u.lease(origin).Take(u.dealWith(u.ctx, origin)); err == nil {
 			u.closers = append(u.closers, lease)
 		} else if !u.drop(origin, err) {
 			u.Close()
 			return nil, err
 		}
-		u.streams = append(u.streams, u.bulk.OpenStream(ctx, origin, originapi.PathUpload, showing, func(err error) { u.lose(origin, err) }))
+	}
+	for _, origin := range u.origins {
+		u.streams = append(u.streams, u.bulk.OpenStream(u.dealWith(u.ctx, origin), origin, originapi.PathUpload, showing, func(err error) { u.lose(origin, err) }))
 	}
 	if relay {
 		u.relays = make(chan *originapi.Stream, len(u.origins))

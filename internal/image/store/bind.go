@@ -69,8 +69,7 @@ func (s *Store) bind(r Record, lookUp func(name string) (Record, error), agreed 
 	} else if len(missing) > 0 {
 		return fmt.Errorf("image %s is %w: at least %d pieces are missing", r.Name, ErrIncomplete, len(missing))
 	}
-	// Whoever added the packs may not have synced their names yet.
-	if err := s.fs.SyncDir(s.path(packsDir)); err != nil {
+	if err := s.SyncPacks(); err != nil {
 		return err
 	}
 	written := false
@@ -89,6 +88,9 @@ func (s *Store) bind(r Record, lookUp func(name string) (Record, error), agreed 
 	}
 	return boundTo()
 }
+
+// SyncPacks comes before a name relies on pieces that were found in the store. Whoever added their packs may not have synced the folder yet.
+func (s *Store) SyncPacks() error { return s.fs.SyncDir(s.path(packsDir)) }
 
 // withdraw deletes the record of a commit that has failed, since it would share a guest's writes. It says what is left.
 func (s *Store) withdraw(name string) error {

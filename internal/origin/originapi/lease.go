@@ -9,6 +9,8 @@ import (
 	"io/fs"
 	"net/http"
 	"net/url"
+	"slices"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 
@@ -65,6 +67,18 @@ func LeaseOf(r *http.Request) string { return r.URL.Query().Get(leaseParameter) 
 
 func (l Lease) path(base string) string {
 	return base + "?" + url.Values{leaseParameter: {l.upload + "@" + l.origin}}.Encode()
+}
+
+// InLeaseOrder lists the origins in the order in which every publisher takes its leases, however it spells their addresses.
+// Publishers then cannot wait for each other.
+func (q Quorum) InLeaseOrder() []string {
+	return slices.SortedFunc(slices.Values(q.origins), func(a, b string) int { return strings.Compare(q.who[a].Run, q.who[b].Run) })
+}
+
+// UploadOf returns the ID of the upload that a lease belongs to.
+func UploadOf(lease string) string {
+	upload, _, _ := strings.Cut(lease, "@")
+	return upload
 }
 
 // Take waits for any gc to end. The lease lasts until it is closed, or ctx ends.
