@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"swarmboot/internal/platform/gate"
+	"swarmboot/internal/platform/goruntime"
 )
 
 const (
@@ -45,7 +46,7 @@ func Serve(addr string, d Daemon, log *slog.Logger) (stop func(), err error) {
 		return nil, fmt.Errorf("--monitor: %w", err)
 	}
 	server := &http.Server{
-		Handler:     d.routes(),
+		Handler:     goruntime.DieOnPanic(d.routes()),
 		ReadTimeout: time.Minute, WriteTimeout: time.Minute, MaxHeaderBytes: 16 << 10,
 		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 	}

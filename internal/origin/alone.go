@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"swarmboot/internal/platform/health"
 )
@@ -55,4 +56,19 @@ func (o *Origin) reviewLoneAnswers() error {
 		o.farm.alone.tags.Clear()
 	}
 	return nil
+}
+
+// isReliedOn reports whether the farm has names but no ID, and a host takes it for all that there is.
+func (o *Origin) isReliedOn() bool {
+	if summary := o.catalog.Summary(); summary.Farm != "" || summary.Seq == 0 || !o.catalog.Upgraded() || time.Since(o.started) < returnTime {
+		return false
+	}
+	return o.visits.ofLargerFarm(1) == "" && slices.ContainsFunc(o.visits.list(), func(v *visit) bool { return len(v.Origins) == 1 })
+}
+
+// showVisitors looks again at the receipts with which the hosts have checked in.
+func (o *Origin) showVisitors() {
+	for _, v := range o.visits.list() {
+		o.show(v.Caller.Receipt)
+	}
 }

@@ -26,7 +26,8 @@ func (o *Origin) identify(_ *http.Request, purpose originapi.Purpose) (originapi
 	if purpose.Freeing {
 		o.farm.freeingUntil.Store(new(time.Now().Add(freeingTime)))
 	}
-	return originapi.Identity{Run: o.farm.run, Self: o.farm.Status().Self, Farm: o.catalog.Farm(), Witness: o.witness, ShutOut: o.revokedMemberKeys()}, nil
+	status := o.farm.Status()
+	return originapi.Identity{Run: o.farm.run, Self: status.Self, Waking: !status.Awake, Farm: o.catalog.Farm(), Witness: o.witness, ShutOut: o.revokedMemberKeys()}, nil
 }
 
 // meet fails unless the farm can make a change now.

@@ -153,7 +153,7 @@ func (o *Origin) checkList(ctx context.Context, query originapi.ListQuery) error
 	err := o.farm.Read(reading, func(entry []byte) bool { return catalog.IDOf(entry) != "" })
 	if err == nil && query.CatchUp {
 		o.buried.Store(nil)
-		err = cmp.Or(o.confirm(ctx), o.report(ctx), o.farm.Rewrite(ctx), o.bury())
+		err = cmp.Or(o.confirm(ctx), o.report(ctx), o.farm.Rewrite(ctx), o.bury(), o.checkFellows(ctx))
 	}
 	return cmp.Or(err, o.checkHistory(shown))
 }

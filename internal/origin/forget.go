@@ -47,10 +47,7 @@ func (o *Origin) who(r *http.Request, who originapi.Who) (hosts []originapi.Know
 }
 
 func (o *Origin) forget(r *http.Request, gone originapi.Forgetting) (was originapi.Forgotten, err error) {
-	status := o.farm.Status()
-	_, isMember := o.catalog.Summary().Members[gone.Addr]
-	isSeated := slices.ContainsFunc(status.Seats, func(seat council.Seat) bool { return seat.Addr == gone.Addr })
-	was.Origin = gone.Addr != "" && (isMember || isSeated || slices.Contains(status.Awaited, gone.Addr))
+	was.Origin = o.awaitsMember(gone.Addr)
 	if !was.Origin {
 		was.Host = o.unlist(gone.Addr)
 		return was, nil
@@ -62,14 +59,56 @@ func (o *Origin) forget(r *http.Request, gone originapi.Forgetting) (was origina
 	return was, nil
 }
 
-func (o *Origin) forgetMember(ctx context.Context, gone originapi.Forgetting) error {
-	switch _, err := o.peers.control(gone.Addr).Identify(ctx); {
+func (o *Origin) isMember(addr string) bool {
+	_, listed := o.catalog.Summary().Members[addr]
+	return addr != "" && (listed || slices.ContainsFunc(o.farm.Status().Seats, func(seat council.Seat) bool { return seat.Addr == addr }))
+}
+
+func (o *Origin) awaitsMember(addr string) bool {
+	status := o.farm.Status()
+	return o.isMember(addr) || slices.Contains(status.Awaited, addr) || slices.Contains(status.Away, addr)
+}
+
+// checkOff fails if this origin can reach the member at an address.
+func (o *Origin) checkOff(ctx context.Context, addr string) error {
+	switch who, err := o.peers.control(addr).Identify(ctx); {
+	case err == nil && o.isMember(addr) && who.Self != addr && (who.Run == o.farm.run || o.isMember(who.Self)):
+		return nil // its name now leads to another member
 	case err == nil:
-		return fmt.Errorf("%s is running; stop it first", gone.Addr)
+		return fmt.Errorf("%s is running; stop it first", addr)
 	case ctx.Err() != nil:
 		return ctx.Err()
 	case !errors.Is(err, originapi.ErrSilent):
-		return fmt.Errorf("%s may be running; stop it first: %w", gone.Addr, err)
+		return fmt.Errorf("%s may be running; stop it first: %w", addr, err)
+	}
+	return nil
+}
+
+// mayForget is asked of every origin before any acts, since each sees only its own part of the network.
+func (o *Origin) mayForget(r *http.Request, gone originapi.Forgetting) (none struct{}, _ error) {
+	if !o.awaitsMember(gone.Addr) {
+		return none, nil
+	}
+	addrs, self := []string{gone.Addr}, o.farm.Status().Self
+	if gone.Force { // It would go on without every member that it cannot reach.
+		addrs = append(addrs, slices.DeleteFunc(gone.Running, func(addr string) bool { return addr == self || !o.awaitsMember(addr) })...)
+	}
+	_, err := originapi.AtOnce(addrs, func(addr string) (struct{}, error) {
+		if addr == gone.Addr {
+			return none, o.checkOff(r.Context(), addr)
+		} else if _, err := o.peers.control(addr).Identify(r.Context()); err != nil {
+			return none, fmt.Errorf("it cannot reach %s, which is running, so --force would split the farm: mend the network, or stop one of the two", addr)
+		}
+		return none, nil
+	})
+	return none, err
+}
+
+func (o *Origin) forgetMember(ctx context.Context, gone originapi.Forgetting) error {
+	if !gone.Checked {
+		if err := o.checkOff(ctx, gone.Addr); err != nil {
+			return err
+		}
 	}
 	timeout := majorityTimeout
 	if gone.Force {

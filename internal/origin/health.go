@@ -13,9 +13,11 @@ import (
 
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/council"
 	"swarmboot/internal/origin/dashboard"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/health"
+	"swarmboot/internal/platform/retry"
 )
 
 // askPeriod is the pause between asking the other origins how they are.
@@ -75,7 +77,7 @@ func (o *Origin) askAfter(addr string) dashboard.Origin {
 // memberReports is what the other members have last said of themselves.
 type memberReports struct {
 	origins           []dashboard.Origin
-	problems, dueKeys []string // the witnesses'
+	problems, dueKeys []string // the witnesses', and those of its links
 }
 
 func (o *Origin) askOthers() error {
@@ -85,6 +87,9 @@ func (o *Origin) askOthers() error {
 	for _, addr := range addrs {
 		if member := members[addr]; slices.Contains(origins, addr) {
 			heard.origins = append(heard.origins, member)
+			if !member.Up && o.othersReach(addr) {
+				heard.problems = append(heard.problems, cutFrom(addr).Error())
+			}
 		} else if !o.witness { // or two would repeat each other
 			if mismatch := member.Key.Mismatch(o.peers.ring.Trust()); member.Up && mismatch != "" {
 				member.Problems = append(member.Problems, mismatch)
@@ -97,6 +102,38 @@ func (o *Origin) askOthers() error {
 	}
 	o.condition.others.Store(&heard)
 	return nil
+}
+
+// othersReach reports whether a member has its vote in a farm that would take it from a silent one.
+func (o *Origin) othersReach(addr string) bool {
+	voters := slices.DeleteFunc(o.farm.Status().Seats, func(seat council.Seat) bool { return !seat.Voter })
+	return len(voters) > 2 && slices.Contains(voters, council.Seat{Addr: addr, Voter: true})
+}
+
+func cutFrom(origin string) error {
+	return fmt.Errorf("it cannot reach origin %s, so it could not copy or repair an image from there", origin)
+}
+
+// checkFellows fails unless it reaches every other origin, and every member that is up has its vote or soon gets it.
+func (o *Origin) checkFellows(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, majorityTimeout)
+	defer cancel()
+	_, err := originapi.AtOnce(o.otherOrigins(), func(addr string) (originapi.Identity, error) {
+		who, err := o.peers.control(addr).Identify(ctx)
+		if err != nil {
+			err = cutFrom(addr)
+		}
+		return who, err
+	})
+	for err == nil {
+		voteless := o.farm.Status().Voteless
+		if len(voteless) == 0 {
+			break
+		} else if !retry.Sleep(ctx, announcePause) {
+			return fmt.Errorf("%s has no vote: see `swarmboot farm`", voteless[0])
+		}
+	}
+	return err
 }
 
 // Others describes the other origins, as of a moment ago.
@@ -115,7 +152,7 @@ func (o *Origin) Health() dashboard.Health {
 	free, problem := o.condition.disk.State()
 	h := dashboard.Health{Key: o.peers.ring.Trust(), FreeBytes: free, StoreBytes: o.condition.storeBytes.Load(), Lacking: int(o.condition.lackingSpared.Load())}
 	for _, err := range []error{problem, o.condition.unreadable.Err(), o.condition.wrongKey.Err(), o.estranged(),
-		o.farm.Status().Problem, o.catalog.CheckHistory(), o.peers.ring.Problem(), o.keyBook.problem(), o.farm.alone.outdated.Err()} {
+		o.farm.Status().Problem, o.catalog.CheckHistory(), o.lostLogProblem(), o.peers.ring.Problem(), o.keyBook.problem(), o.farm.alone.outdated.Err()} {
 		if err != nil {
 			h.Problems = append(h.Problems, err.Error())
 		}

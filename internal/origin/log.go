@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -47,6 +48,8 @@ type membership struct {
 
 	reporting    *semaphore.Weighted             // held from reading the catalogue's News until they are logged
 	shown        atomic.Pointer[catalog.Receipt] // a host's or its own, of a change that this member lacked
+	lostLog      atomic.Pointer[lostLog]
+	lostRemovals sync.Map // the names that are removed in the logs which have been set aside
 	alone        loneAnswers
 	freeingUntil atomic.Pointer[time.Time]
 }
@@ -60,6 +63,7 @@ func (o *Origin) join(config Config) error {
 		return fmt.Errorf("%s holds images, and a witness has none: give it a folder of its own", config.Store)
 	}
 	seed.Witness = o.witness
+	catalog.NoteWitness(o.disk, config.Store, o.witness)
 	encoded := seed.Encode()
 	alone, err := catalog.Found(nil, map[string][]byte{"": encoded})
 	if err != nil {
@@ -74,7 +78,9 @@ func (o *Origin) join(config Config) error {
 	o.peers.listed = slices.Compact(slices.Sorted(slices.Values(slices.Concat(config.Peers, seed.Peers()))))
 	o.farm.Council, err = council.Open(council.Config{
 		Peers: o.peers.listed, FS: sharedFiles{o.disk}, Dir: config.Store, WithRoom: o.withRoom, Log: o.log,
-		Machine: machine{o.catalog, &o.farm}, Format: catalog.Format, Seed: func() []byte { return encoded }, Found: catalog.Found, Call: o.callCouncil,
+		Machine: o.catalog, Format: catalog.Format, NewMachine: func() council.Machine { return catalog.New(time.Now) },
+		Shown: o.showMark, SetAside: o.reviewLostLog, Redial: o.peers.redial,
+		Seed: func() []byte { return encoded }, Found: catalog.Found, Call: o.callCouncil,
 	})
 	if err == nil {
 		o.farm.run = o.farm.Status().Run
@@ -82,26 +88,10 @@ func (o *Origin) join(config Config) error {
 	return err
 }
 
-// machine is the catalogue as the log drives it.
-type machine struct {
-	*catalog.Catalog
-	farm *membership
-}
-
-// Restore keeps this member's own receipt as it would a host's, since the log that it takes may lack a change that it had applied.
-func (m machine) Restore(snapshot []byte) error {
-	before := m.Receipt()
-	err := m.Catalog.Restore(snapshot)
-	if m.farm.wants(m.Catalog, before) {
-		m.farm.shown.Store(&before)
-	}
-	return err
-}
-
 // wants reports whether a catalogue lacks a receipt's change, and not that of the receipt which is kept already.
 func (f *membership) wants(c *catalog.Catalog, receipt catalog.Receipt) bool {
 	shown := f.shown.Load()
-	return (shown == nil || !c.Lacks(*shown)) && c.Lacks(receipt)
+	return (shown == nil || !c.Lacks(*shown) || receipt.Pardons > shown.Pardons) && c.Lacks(receipt)
 }
 
 // sharedFiles makes files that a group which may publish into the store can read.
@@ -165,6 +155,9 @@ func (o *Origin) propose(ctx context.Context, command catalog.Command) (outcome 
 	if err == nil {
 		err = json.Unmarshal(result, &outcome)
 	}
+	if len(outcome.Retired.Removed) > 0 && o.isAlone() { // The tombstones are what is left if the only log is lost.
+		_ = o.bury() // the timer logs any failure
+	}
 	return outcome, o.explain(err)
 }
 
@@ -205,13 +198,18 @@ func (o *Origin) report(ctx context.Context) error {
 	if members[status.Self].Run != o.farm.run {
 		commands = append(commands, catalog.Command{Wake: &catalog.Waking{Addr: status.Self, Member: catalog.Member{Run: o.farm.run, Witness: o.witness}}})
 	}
-	for _, addr := range status.Addrs { // an origin that is left alone has no address, and its earlier run must not count as another member
-		if member, listed := members[addr]; listed && addr != status.Self && member.Run != o.farm.run {
+	for addr, member := range members { // an origin that is left alone has no address, and its earlier run must not count as another member
+		isOther := slices.Contains(slices.Concat(status.Away, status.Forgotten), addr) && !slices.Contains(status.Addrs, addr)
+		if status.Awake && status.Self == "" && addr != "" && member.Run != o.farm.run && !isOther {
 			commands = append(commands, catalog.Command{ForgetMember: addr})
 		}
 	}
+	if o.isReliedOn() {
+		commands = append(commands, catalog.Command{Begin: true})
+		defer o.showVisitors()
+	}
 	if shown := o.farm.shown.Load(); shown != nil && o.catalog.Lacks(*shown) && o.confirm(ctx) == nil {
-		if o.catalog.Lacks(*shown) && o.catalog.CheckHistory() == nil {
+		if o.catalog.LacksUnawares(*shown) {
 			o.log.Error("a host or this member has the receipt of a change that the log lacks", "err", catalog.ErrHistoryLost)
 			commands = append(commands, catalog.Command{Lose: shown})
 		}
@@ -249,7 +247,7 @@ func (o *Origin) show(receipt catalog.Receipt) {
 // checkHistory fails if the log has lost a change. shown must be from before the catalogue was last confirmed.
 // A pair confirms a lookup without its other member, so the change may also be among the entries that are pending here.
 func (o *Origin) checkHistory(shown *catalog.Receipt) error {
-	isShown := func(entry []byte) bool { return catalog.IDOf(entry) == shown.ID }
+	isShown := func(entry []byte) bool { return shown.ID != "" && shown.Of(catalog.IDOf(entry)) }
 	if shown != nil && o.catalog.Lacks(*shown) && !slices.ContainsFunc(o.farm.Pending(), isShown) && o.catalog.Lacks(*shown) {
 		return catalog.ErrHistoryLost
 	}

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"fmt"
 	"net"
 	"strings"
 	"testing"
@@ -268,10 +269,25 @@ func TestACopyOfALoneStoreThatHasOnlyBeenStartedUndoesNoChange(t *testing.T) {
 	r.wantTag("latest", "rc1")
 }
 
-func TestCopiesOfALoneStoreThatHaveBothChangedShowTheLoss(t *testing.T) {
+func TestCopiesOfALoneStoreThatHaveBothChangedKeepTheirLogsAndGiveNoTag(t *testing.T) {
 	slow.Test(t)
 	t.Parallel()
 	r := copiesOfALoneStore(t, "beta", "nightly")
-	r.start()
-	eventually(t, "the log has the loss", func() bool { return r.origins[1].catalog.CheckHistory() != nil })
+	for _, s := range r.origins {
+		s.start()
+	}
+	for _, s := range r.origins {
+		eventually(t, "it says why", func() bool { return strings.Contains(fmt.Sprint(s.farm.Status().Problem), "changed apart") })
+	}
+	_, err := r.gives("latest")
+	wantRetry(t, err)
+	r.stop()
+	for i, tag := range []string{"latest", "beta"} {
+		s := r.origins[i]
+		s.peers = nil
+		s.start()
+		if image, _ := s.catalog.LookUp(tag); image.Name != []string{"rc1", "rc2"}[i] {
+			t.Errorf("%s is now %q", tag, image.Name)
+		}
+	}
 }

@@ -33,6 +33,15 @@ func (p *peers) client(to route) *originapi.Client {
 	return client.(*originapi.Client)
 }
 
+// redial drops the connections to an address, so that its name is looked up again.
+func (p *peers) redial(addr string) {
+	for to, client := range p.clients.Range {
+		if to.(route).addr == addr && p.clients.CompareAndDelete(to, client) {
+			client.(*originapi.Client).Close()
+		}
+	}
+}
+
 func (p *peers) close() {
 	for _, client := range p.clients.Range {
 		client.(*originapi.Client).Close()

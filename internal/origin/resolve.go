@@ -45,12 +45,14 @@ func (o *Origin) resolve(r *http.Request, q originapi.Query) (answer originapi.A
 		question.Receipt = q.By.Receipt
 	}
 	answer, err = o.lookUpAnyhow(r.Context(), question)
-	if err != nil {
+	if errors.Is(err, store.ErrNotFound) && o.catalog.Farm() != "" && len(o.farm.Status().Seats) > 1 {
+		return answer, fmt.Errorf("image %s: %w", q.Name, originapi.ErrNowhere)
+	} else if err != nil {
 		return answer, err
 	} else if !o.offers(answer.Record) {
 		return answer, retry.Later(fmt.Errorf("it has yet to get image %s from another origin, or from a repeat of its publish", answer.Record.Name))
 	}
-	answer.AlwaysAlone = o.farm.AlwaysAlone()
+	answer.AlwaysAlone, answer.Run = o.farm.AlwaysAlone(), o.farm.run
 	answer.Plan, err = o.library.Plan(r.Context(), answer.Record)
 	if err != nil && r.Context().Err() == nil { // a plan only saves time
 		o.diskTrouble.Do(func() { o.log.Warn("no fresh prefetch plan", "image", q.Name, "err", err) })
@@ -69,7 +71,9 @@ func (o *Origin) lookUpAnyhow(ctx context.Context, q originapi.Confirmation) (or
 	record, err := o.catalog.LookUp(q.Name)
 	switch {
 	case errors.Is(err, store.ErrRemoved):
-		return originapi.Answer{}, err
+		if o.speaksFor(q.Receipt) {
+			return originapi.Answer{}, err
+		}
 	case errors.Is(err, store.ErrNotFound):
 		if proposal, unlogged := o.notice(ctx, q.Name); unlogged {
 			return originapi.Answer{Record: proposal, Unconfirmed: true}, nil
@@ -92,10 +96,17 @@ func (o *Origin) lookUpAnyhow(ctx context.Context, q originapi.Confirmation) (or
 	}
 	// A store that has yet to join the host's farm only proposes names, which the other members may have given to other bytes.
 	onlyProposals := !o.farm.Status().HasLog && len(o.otherMembers()) > 0 && o.catalog.IsNewTo(q.Receipt.Farm)
-	if record, err := o.lastKnown(q.Name); !errors.Is(err, store.ErrNotFound) && !onlyProposals {
+	if record, err := o.lastKnown(q.Name); !onlyProposals && (err == nil || errors.Is(err, store.ErrRemoved) && o.speaksFor(q.Receipt)) {
 		return originapi.Answer{Record: record, Unconfirmed: true}, err
 	}
 	return originapi.Answer{}, retry.Later(fmt.Errorf("it cannot confirm what %s means%s: %w", q.Name, o.describePendingMove(q.Name), doubt))
+}
+
+// speaksFor reports whether its catalogue is of the history that a caller is in. Until it has woken, its store may be from before
+// a rebuild or a restore, and a name that was removed there may be live.
+func (o *Origin) speaksFor(caller catalog.Receipt) bool {
+	own := o.catalog.Receipt()
+	return o.farm.Status().Awake || caller.Farm != "" && !caller.Farm.Excludes(own.Farm) && caller.Pardons <= own.Pardons
 }
 
 // lastKnown looks up a name with no other member's help. A member applies a committed entry before its own disk says so, and a power
@@ -151,6 +162,11 @@ func (o *Origin) confirmForPeer(r *http.Request, q originapi.Confirmation) (answ
 		}
 		return answer, retry.Later(err)
 	}
+	own, theirs := o.catalog.Farm(), catalog.ReceiptOf(q.Mark).Farm
+	if own.Excludes(theirs) || own.Excludes(q.Receipt.Farm) || own == "" && theirs != "" {
+		return answer, retry.Later(fmt.Errorf("it is %w", catalog.ErrOtherFarm))
+	}
+	o.showMark(q.Mark)
 	answer.Record, err = o.lookUpConfirmed(r.Context(), q, passTimeout/2)
 	return answer, err
 }
@@ -170,7 +186,14 @@ func (o *Origin) passOn(ctx context.Context, q originapi.Confirmation) (originap
 	}
 	var asking sync.WaitGroup
 	defer asking.Wait()
-	ctx, cancel := context.WithTimeout(ctx, passTimeout)
+	timeout := tagTimeout // With no log it could give only a proposal, whose name may mean other bytes in the farm.
+	if o.farm.Status().HasLog {
+		q.Mark = o.catalog.Mark()
+	}
+	if _, err := o.catalog.Image(q.Name); err != nil || o.catalog.Farm() != "" {
+		timeout = passTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	members := o.otherMembers()
 	replies := make(chan reply, len(members))
@@ -193,7 +216,11 @@ func (o *Origin) passOn(ctx context.Context, q originapi.Confirmation) (originap
 // succeeded is in some origin's older catalogue, so an answer on which all agree is right.
 func (o *Origin) askBeforeFounding(ctx context.Context, word string) (_ store.Record, agreed bool) {
 	own, err := o.catalog.LookUp(word)
-	ctx, cancel := context.WithTimeout(ctx, nameTimeout)
+	timeout := nameTimeout
+	if err == nil && own.Name != word { // a tag has no unconfirmed answer to fall back on
+		timeout = tagTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	older := false
 	for _, addr := range o.otherMembers() {

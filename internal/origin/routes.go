@@ -68,6 +68,7 @@ func (o *Origin) routes() http.Handler {
 	route(originapi.PathDrain, answer(o.drain), keys.Publisher)
 	route(originapi.PathLeave, answer(o.letLeave), keys.Node)
 	route(originapi.PathWho, answer(o.who), keys.Publisher)
+	route(originapi.PathMayForget, answer(o.mayForget), keys.Publisher)
 	route(originapi.PathForget, answer(o.forget), keys.Publisher)
 	route(originapi.PathWarm, answer(o.warm), keys.Publisher)
 	mux.Handle("/", o.guard(func(_ http.ResponseWriter, r *http.Request) error {

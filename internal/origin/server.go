@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"swarmboot/internal/platform/goruntime"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/swarm/link"
 )
@@ -25,7 +26,7 @@ const (
 
 func (o *Origin) newServer(ring *keys.Ring) *http.Server {
 	server := &http.Server{
-		Handler:           o.routes(),
+		Handler:           goruntime.DieOnPanic(o.routes()),
 		ReadHeaderTimeout: stallTimeout,
 		MaxHeaderBytes:    16 << 10,
 		ErrorLog:          newServerLog(o.log, ring, &o.condition.wrongKey),

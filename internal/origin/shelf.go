@@ -118,6 +118,10 @@ func (o *Origin) takeStrays(ctx context.Context) error {
 		return err
 	}
 	for _, name := range unlogged {
+		if o.isLostRemoval(name) {
+			err = errors.Join(err, o.store.Unremove(name))
+			continue
+		}
 		_ = o.adopt(ctx, catalog.Command{Remove: &catalog.Removal{Names: []string{name}, Unreadable: []string{name}}}) // a tag keeps it
 	}
 	proposed, conflicting = o.catalog.Strays()

@@ -64,11 +64,14 @@ func (all *visits) of(name string) []*visit {
 
 // askAll returns each visit's reply, which is nil if none came before ctx ended.
 func (all *visits) askAll(ctx context.Context, ask originapi.Ask) map[*visit]*originapi.Reply {
-	all.mu.Lock()
-	asked := slices.Collect(maps.Keys(all.open))
-	all.mu.Unlock()
-	replies, _ := originapi.AtOnce(asked, func(v *visit) (*originapi.Reply, error) { return v.ask(ctx, ask), nil })
+	replies, _ := originapi.AtOnce(all.list(), func(v *visit) (*originapi.Reply, error) { return v.ask(ctx, ask), nil })
 	return replies
+}
+
+func (all *visits) list() []*visit {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return slices.Collect(maps.Keys(all.open))
 }
 
 func (all *visits) count() int {

@@ -13,6 +13,7 @@ import (
 	strict "github.com/go-json-experiment/json"
 
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/platform/goruntime"
 )
 
 const maxRequest = 64 << 10
@@ -20,7 +21,7 @@ const maxRequest = 64 << 10
 // NewServer serves a node's calls, as docs/api.md describes them.
 func NewServer(n Node, log *slog.Logger) *http.Server {
 	return &http.Server{
-		Handler:           handler(n),
+		Handler:           goruntime.DieOnPanic(handler(n)),
 		ReadHeaderTimeout: time.Minute,
 		IdleTimeout:       time.Minute,
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),

@@ -37,6 +37,7 @@ type Command struct {
 	Hear         News              `json:"hear,omitempty"`
 	Lose         *Receipt          `json:"lose,omitempty"`    // a host has shown this
 	Upgrade      int               `json:"upgrade,omitempty"` // the Format that every member knows
+	Begin        bool              `json:"begin,omitempty"`   // gives an ID to a farm that has only a store's proposals
 }
 
 // Tick advances the farm's clock by what one member's monotonic clock has measured. It counts only if no other command has come
@@ -118,6 +119,8 @@ func (s *State) apply(c Command) (outcome Outcome) {
 	case c.Upgrade > s.Format:
 		s.Format = c.Upgrade
 		s.doubtOrder()
+	case c.Begin && s.upgraded():
+		s.begin()
 	case c.Hear != nil:
 		s.hear(c.Hear)
 	case c.Lose != nil && s.lacks(*c.Lose):
@@ -133,7 +136,7 @@ func (s *State) apply(c Command) (outcome Outcome) {
 func (s *State) change(c Command) (outcome Outcome, err error) {
 	switch {
 	case c.Pardon:
-		s.pardon()
+		s.pardon(c.At)
 		if s.upgraded() {
 			s.noteLoss()
 		}

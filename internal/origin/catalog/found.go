@@ -74,6 +74,23 @@ func (s *State) seededFarm() FarmID {
 	return newFarmID(piece.Sum(fmt.Append(nil, s.liveRecords())).String())
 }
 
+// begin gives a lone origin's farm its ID before any command has, since a host has come to rely on its names. The ID is that of the
+// first image, and every name counts as a change, so a copy from before this moment is of the same farm, and shows what it lacks.
+func (s *State) begin() {
+	records, h := s.liveRecords(), &s.History
+	if s.Farm != "" || len(records) == 0 {
+		return
+	}
+	var names []byte
+	for _, record := range records {
+		names = fmt.Appendln(names, record.Name, record.Digest)
+	}
+	s.Farm = newFarmID(piece.Sum(fmt.Appendln(nil, records[0].Name, records[0].Digest, records[0].Published.UnixNano())).String())
+	h.Decided = max(h.Decided, uint64(len(s.Names)))
+	h.Recent = []Decision{{ID: fmt.Sprintf("%.26s", piece.Sum(names))}}
+	s.reach(h.Recent[0].ID)
+}
+
 // IsNewTo reports whether a farm has begun, and neither this catalogue nor a copy of it has been part of that.
 func (c *Catalog) IsNewTo(farm FarmID) bool {
 	c.mu.RLock()
@@ -127,6 +144,10 @@ func (s *State) plant(seeds []Seed) {
 	}
 	s.settleTags()
 	s.Hosts = older.hosts(s.Seq)
+	if changes := older.changes(); changes > 0 { // so that receipts show a restore from an earlier catalogue
+		s.History.Decided += changes
+		s.History.Last.Number = s.History.Decided
+	}
 	if lost && !sound {
 		s.History.Lost = &Receipt{}
 	}

@@ -5,18 +5,27 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"swarmboot/internal/platform/retry"
 )
 
-// keptDecisions is how many commands can be decided between a command and its repeat.
-const keptDecisions = 512
+const (
+	// keptDecisions is how many commands can be decided between a command and its repeat.
+	keptDecisions = 512
+	// keptStretches is through how many restarts, each with a change after it, a receipt can still be checked.
+	keptStretches = 4096
+)
 
 // History is the farm's latest decisions on names and tags.
 type History struct {
 	Decided uint64     `json:"decided"` // how many there have been, refusals included
 	Recent  []Decision `json:"recent"`
 	Last    Point      `json:"last"` // the latest that was no refusal
+	// Stretches has the first change after each restart of an origin. Only there can a restored history part from the lost one.
+	// Each Point names its stretch, so it can be checked when Recent no longer has it.
+	Stretches []Point `json:"stretches,omitempty"`
+	Woken     bool    `json:"woken,omitempty"` // the next change begins a stretch
 	// Pardons rises each time that the operator accepts a loss, which voids the receipts from before.
 	Pardons uint64 `json:"pardons,omitempty"`
 	// Lost is set from when the log is found to lack a change until the operator accepts that.
@@ -34,6 +43,9 @@ type Point struct {
 	Number uint64 `json:"number,omitempty"`
 	ID     string `json:"id,omitempty"`
 }
+
+// Of reports whether the point is that of the command with an ID.
+func (p Point) Of(id string) bool { return p.ID == id || strings.HasPrefix(p.ID, id+"/") }
 
 // forgotten is the number of the last decision that is no longer among Recent.
 func (h History) forgotten() uint64 { return h.Decided - uint64(len(h.Recent)) }
@@ -62,7 +74,7 @@ func (s *State) decide(c Command) Outcome {
 			s.Farm = newFarmID(c.ID)
 			outcome.Begun = s.Farm
 		}
-		h.Last = Point{h.Decided, c.ID}
+		s.reach(c.ID)
 	}
 	kept := outcome
 	kept.Retired.Unheard = nil // it can list every host
@@ -70,9 +82,36 @@ func (s *State) decide(c Command) Outcome {
 	return outcome
 }
 
+// reach makes the latest decision the history's last change.
+func (s *State) reach(id string) {
+	h := &s.History
+	h.Last = Point{h.Decided, id}
+	if !s.upgraded() {
+		return
+	}
+	if h.Woken || len(h.Stretches) == 0 {
+		kept := slices.Clip(h.Stretches[max(0, len(h.Stretches)-keptStretches+1):])
+		h.Stretches, h.Woken = append(kept, Point{h.Decided, fmt.Sprintf("%.8s", id)}), false
+	}
+	h.Last.ID += "/" + h.Stretches[len(h.Stretches)-1].ID
+}
+
+// misses reports whether the history is known not to have passed a point.
+func (h History) misses(p Point) bool {
+	if p.Number > h.forgotten() {
+		return p.Number > h.Decided || !p.Of(h.Recent[p.Number-h.forgotten()-1].ID)
+	}
+	for _, stretch := range slices.Backward(h.Stretches) {
+		if stretch.Number <= p.Number {
+			return !strings.HasSuffix(p.ID, "/"+stretch.ID)
+		}
+	}
+	return false
+}
+
 // ErrHistoryLost is the refusal of tags and changes by a farm whose log lacks a change that it once made.
 var ErrHistoryLost = retry.Later(errors.New("the farm refuses tags and changes, since its log has lost changes, as when every member is restored from a backup: " +
-	"stop every member and then start them on newer copies, or accept the loss with `swarmboot forget --lost-history`, and then check every tag"))
+	"start a member on a newer copy, or accept the loss with `swarmboot forget --lost-history`, and then check every tag"))
 
 // Receipt is an origin's signed word that the farm has reached a point. Hosts keep the latest, and show it to every origin.
 type Receipt struct {
@@ -94,18 +133,15 @@ func (r Receipt) after(other Receipt) bool {
 // lacks reports whether a receipt is of this farm, and tells of a change that the state does not have.
 func (s *State) lacks(r Receipt) bool {
 	h := s.History
-	switch {
-	case !r.Farm.shares(s.Farm) || r.Pardons < h.Pardons:
-		return false
-	case r.Pardons > h.Pardons || r.Number > h.Decided:
-		return true
-	default:
-		return r.Number > h.forgotten() && h.Recent[r.Number-h.forgotten()-1].ID != r.ID
-	}
+	return r.Farm.shares(s.Farm) && (r.Pardons > h.Pardons || r.Pardons == h.Pardons && h.misses(r.Point))
 }
 
-func (s *State) pardon() {
+// pardon outranks the pardons of every lost history: those that a receipt has shown and, if the clocks are right, all others.
+func (s *State) pardon(at time.Time) {
 	h := &s.History
+	if s.upgraded() {
+		h.Pardons = max(h.Pardons, uint64(max(0, at.UnixMilli())))
+	}
 	if h.Lost != nil {
 		h.Pardons = max(h.Pardons, h.Lost.Pardons)
 	}

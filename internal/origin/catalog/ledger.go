@@ -66,6 +66,7 @@ type Page struct {
 	Tags     []Pointer      `json:"tags,omitempty"`     // as last known, the latest move first
 	Earlier  []store.Record `json:"earlier,omitempty"`  // what was Known in other farms or under a shared ID, or until no origin had it
 	Removed  []string       `json:"removed,omitempty"`  // sorted; never attached again, whatever an origin says
+	Pardoned []string       `json:"pardoned,omitempty"` // those of them whose removal may be among the changes that the farm has lost
 	Farm     FarmID         `json:"farm,omitempty"`
 	Receipt  Receipt        `json:"receipt,omitzero"`
 }
@@ -300,10 +301,23 @@ func (l *Ledger) Heed(origin string, trash []string) {
 func (l *Ledger) Refuse(names []string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if slices.ContainsFunc(names, func(name string) bool { return !listed(l.page.Removed, name) }) {
+	if slices.ContainsFunc(names, func(name string) bool { return !listed(l.page.Removed, name) || listed(l.page.Pardoned, name) }) {
+		sorted := slices.Sorted(slices.Values(names))
+		l.page.Pardoned = slices.DeleteFunc(slices.Clone(l.page.Pardoned), func(name string) bool { return listed(sorted, name) })
 		l.page.Removed, l.unsaved = slices.Compact(slices.Sorted(slices.Values(slices.Concat(l.page.Removed, names)))), true
 		l.page.Known = slices.DeleteFunc(slices.Clone(l.page.Known), l.isRemoved)
 		l.page.Heard = slices.DeleteFunc(slices.Clone(l.page.Heard), l.isRemoved)
+	}
+}
+
+// Revive takes in that the farm has confirmed a name as live. That undoes only a removal from before an accepted loss.
+func (l *Ledger) Revive(name string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if listed(l.page.Pardoned, name) {
+		is := func(other string) bool { return other == name }
+		l.page.Pardoned, l.page.Removed = slices.DeleteFunc(slices.Clone(l.page.Pardoned), is), slices.DeleteFunc(slices.Clone(l.page.Removed), is)
+		l.unsaved = true
 	}
 }
 
@@ -340,6 +354,9 @@ func (l *Ledger) keep(receipt Receipt) {
 	if receipt.Farm != "" && (l.page.Farm == "" || receipt.after(held) || resigned) {
 		if l.page.Farm == "" || receipt.Pardons != held.Pardons {
 			l.forgetBulletins()
+		}
+		if receipt.Pardons != held.Pardons {
+			l.page.Pardoned = l.page.Removed
 		}
 		l.page.Farm, l.page.Receipt, l.unsaved = receipt.Farm, receipt, true
 		l.announce()

@@ -124,6 +124,7 @@ func (s *State) forgetMember(addr string) {
 // loseOrigin allows for what an origin had heard and not yet proposed. It will never say that its hosts have left, so all count as
 // having left now, and the origins that still hear them say so again.
 func (s *State) loseOrigin() {
+	s.History.Woken = s.upgraded()
 	s.noteRestart()
 	for id, host := range s.Hosts {
 		if host.Present {

@@ -235,6 +235,21 @@ func (c *olderCatalog) shares(record store.Record) bool {
 // mayBeHeld reports whether a removed image with no sound record may still have its data in a store.
 func (c *olderCatalog) mayBeHeld(name string) bool { return c.Names[name].Unreadable }
 
+// changes counts the publishes, removals and moves that led to the catalogue.
+func (c *olderCatalog) changes() (count uint64) {
+	for _, name := range c.Names {
+		if len(name.Records) == 0 {
+			count += 2
+		} else if !name.Unfinished {
+			count++
+		}
+	}
+	for _, tag := range c.tags() {
+		count += uint64(tag.last().Number)
+	}
+	return count
+}
+
 func (c *olderCatalog) newest() (seq uint64) {
 	for _, name := range c.Names {
 		seq = max(seq, name.Seq)

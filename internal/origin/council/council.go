@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -55,6 +56,14 @@ type Config struct {
 	Machine  Machine
 	// Format is the latest that Machine can reach in this release.
 	Format int
+	// NewMachine returns an empty one, on which another member's log is tried.
+	NewMachine func() Machine
+	// Shown is told of a change that some member has made, and that Machine lacks. It is called as Machine is.
+	Shown func(mark string)
+	// SetAside is told, by Open too, of each folder that keeps a log with changes which a later one lacked. It may be nil.
+	SetAside func(dir string)
+	// Redial must drop the connections to an address, which has led to the wrong member. It may be nil.
+	Redial func(addr string)
 	// Seed returns what this member brings to a founding. Open calls it once, after it has restored Machine. It may be nil.
 	Seed func() []byte
 	// Found returns the first snapshot, from each founder's seed by address, which is "" for a lone origin.
@@ -70,6 +79,8 @@ type Config struct {
 type Council struct {
 	config  Config
 	files   files
+	spare   files
+	noSpare bool            // its files are known to be gone
 	ctx     context.Context // ends with Close
 	stop    context.CancelFunc
 	workers sync.WaitGroup // all goroutines but the one that saves, which may hang
@@ -91,7 +102,8 @@ func Open(config Config) (*Council, error) {
 		config.WithRoom = func(write func() error) error { return write() }
 	}
 	c := &Council{config: config, files: files{fs: config.FS, dir: config.Dir}, progressed: make(chan struct{})}
-	saved, err := c.files.read()
+	c.spare = files{fs: config.FS, dir: filepath.Join(config.Dir, spareDir)}
+	saved, err := c.read()
 	var damage error
 	if errors.Is(err, statefile.ErrDamaged) {
 		config.Log.Error("the log must be repaired from another member", "err", err)
@@ -100,11 +112,15 @@ func Open(config Config) (*Council, error) {
 		return nil, err
 	}
 	c.member, err = member.Start(member.Config{
-		Peers: config.Peers, Machine: config.Machine, Format: config.Format, Seed: config.Seed, Found: config.Found, Logger: config.Log,
+		Peers: config.Peers, Machine: config.Machine, Format: config.Format, NewMachine: config.NewMachine, Shown: config.Shown,
+		Seed: config.Seed, Found: config.Found, Logger: config.Log,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Tail: tailEntries, Timeout: timeout,
 	}, saved, damage)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", config.Dir, err)
+	}
+	if err := c.listSetAside(); err != nil {
+		return nil, err
 	}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.update(func() {})
@@ -128,12 +144,16 @@ func (c *Council) flush() {
 	for _, request := range work.Calls {
 		c.workers.Go(func() {
 			reply := c.call(request)
-			c.update(func() { c.member.Replied(request, reply) })
+			var misled bool
+			c.update(func() { misled = c.member.Replied(request, reply) })
+			if misled && c.config.Redial != nil {
+				c.config.Redial(request.To)
+			}
 		})
 	}
 	if work.Save != nil {
 		c.saving = make(chan struct{})
-		go c.save(work.Save)
+		go c.save(work.Save, work.SetAside)
 	}
 	if progress := c.member.Progress(); progress != c.progress {
 		close(c.progressed)
@@ -150,8 +170,11 @@ func (c *Council) tick() {
 	}
 }
 
-func (c *Council) save(log *member.Log) {
-	err := c.config.WithRoom(func() error { return c.files.write(log) })
+func (c *Council) save(log *member.Log, displaced []member.Log) {
+	err := c.setAside(displaced)
+	if err == nil {
+		err = c.write(log)
+	}
 	c.update(func() {
 		close(c.saving)
 		c.saving = nil

@@ -54,7 +54,11 @@ func (w *words) Changes() uint64 {
 	return uint64(len(w.values))
 }
 
-func (w *words) Format() int { return 0 }
+func (w *words) Format() int             { return 0 }
+func (w *words) Pardons() uint64         { return 0 }
+func (w *words) Mark() string            { return "" }
+func (w *words) HoldsChange(string) bool { return true }
+func (w *words) LacksChange(string) bool { return false }
 
 func (w *words) get(word string) string {
 	w.mu.Lock()
@@ -122,6 +126,7 @@ func (f *farm) start(name string, peers ...string) *origin {
 	var err error
 	o.Council, err = council.Open(council.Config{
 		Peers: peers, FS: f.disk(name), Dir: "/store", Machine: o.words, Found: foundWords, Log: log,
+		NewMachine: func() council.Machine { return &words{} },
 		Seed: func() []byte {
 			if f.seeds[name] == "" {
 				return nil

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 
 	"swarmboot/internal/origin/council/member"
 	"swarmboot/internal/platform/statefile"
@@ -58,11 +59,11 @@ func (f *files) read() (member.Log, error) {
 	tail, logErr := statefile.Read[logRecord](f.fs, filepath.Join(f.dir, logFile), firstVersion, lastVersion)
 	state, stateErr := statefile.Read[stateRecord](f.fs, filepath.Join(f.dir, stateFile), firstVersion, lastVersion)
 	for _, err := range []error{logErr, stateErr} {
-		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, statefile.ErrDamaged) {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, statefile.ErrDamaged) && !unreadable(err) {
 			return member.Log{}, err
 		}
 	}
-	if errors.Is(stateErr, fs.ErrNotExist) && tail.Serial == 0 && !errors.Is(logErr, statefile.ErrDamaged) {
+	if errors.Is(stateErr, fs.ErrNotExist) && tail.Serial == 0 && (logErr == nil || errors.Is(logErr, fs.ErrNotExist)) {
 		return member.Log{}, stateErr
 	}
 	err := cmp.Or(logErr, stateErr)
@@ -82,6 +83,22 @@ func (f *files) read() (member.Log, error) {
 		log = member.Log{Base: state.State, Term: max(tail.Term, state.Term), Commit: state.Index}
 	}
 	return log, nil
+}
+
+// unreadable reports whether the device or the file system has found the damage itself.
+func unreadable(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.EUCLEAN)
+}
+
+// remove durably deletes the log.
+func (f *files) remove() error {
+	f.serial, f.base = 0, baseName{}
+	for _, err := range []error{f.fs.Remove(filepath.Join(f.dir, stateFile)), f.fs.Remove(filepath.Join(f.dir, logFile)), f.fs.SyncDir(f.dir)} {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 // write saves a log. After a crash or a failure, the files have the old log or the new one, or the new base with what follows it in the old log.

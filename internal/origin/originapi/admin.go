@@ -3,6 +3,7 @@ package originapi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -14,11 +15,12 @@ import (
 
 // The paths that operators' commands use.
 const (
-	PathList   = "/list"   // ListQuery -> catalog.Inventory
-	PathLookUp = "/lookup" // a name or a tag -> store.Record; "not found" only if the word can be bound
-	PathUsage  = "/usage"  // a name -> store.Usage
-	PathWho    = "/who"    // Who -> []KnownHost
-	PathForget = "/forget" // Forgetting -> Forgotten
+	PathList      = "/list"       // ListQuery -> catalog.Inventory
+	PathLookUp    = "/lookup"     // a name or a tag -> store.Record; "not found" only if the word can be bound
+	PathUsage     = "/usage"      // a name -> store.Usage
+	PathWho       = "/who"        // Who -> []KnownHost
+	PathMayForget = "/may-forget" // Forgetting -> nothing; fails if the member runs, or if force would split the farm
+	PathForget    = "/forget"     // Forgetting -> Forgotten
 )
 
 // Tagged is what became of a tag, and how many of the farm's origins answered the command.
@@ -89,6 +91,10 @@ type KnownHost struct {
 type Forgetting struct {
 	Addr  string `json:"addr"`
 	Force bool   `json:"force,omitempty"` // the operator's word that the members which do not answer are off
+	// Running has the members that have answered the command.
+	Running []string `json:"running,omitempty"`
+	// Checked means that every origin has just been asked PathMayForget.
+	Checked bool `json:"checked,omitempty"`
 }
 
 // Forgotten says what the origins knew an address as.
@@ -104,20 +110,51 @@ func (c *Client) Forget(ctx context.Context, who string, force bool) (all Forgot
 	if err != nil {
 		return all, err
 	}
+	all, logged, err := q.forget(ctx, who, force)
+	if err != nil || logged {
+		return all, err
+	}
+	// Only a catalogue that a majority has confirmed can show that nobody has the address.
+	if _, err := q.meet(ctx, Occasion{Preliminary: true}); err != nil {
+		return all, err
+	}
+	again, _, err := q.forget(ctx, who, force)
+	return Forgotten{all.Host || again.Host, again.Origin}, err
+}
+
+func (q Quorum) forget(ctx context.Context, who string, force bool) (all Forgotten, logged bool, err error) {
 	gone, err := q.hostsToForget(ctx, who, force)
 	if err == nil && len(gone) > 0 {
 		all.Host = true
 		_, err = q.change(ctx, catalog.Command{ForgetHosts: gone}, nil)
+	}
+	forgetting := Forgetting{Addr: who, Force: force, Checked: true}
+	if err == nil {
+		err = q.mayForget(ctx, forgetting)
 	}
 	for _, origin := range q.origins {
 		if err != nil {
 			break
 		}
 		var was Forgotten
-		was, err = call[Forgotten](ctx, c, origin, PathForget, Forgetting{who, force})
+		was, err = call[Forgotten](ctx, q.Client, origin, PathForget, forgetting)
 		all = Forgotten{all.Host || was.Host, all.Origin || was.Origin}
 	}
-	return all, err
+	return all, len(gone) > 0 || all.Origin, err
+}
+
+func (q Quorum) mayForget(ctx context.Context, forgetting Forgetting) error {
+	for origin, who := range q.who {
+		forgetting.Running = append(forgetting.Running, cmp.Or(who.Self, origin))
+	}
+	_, err := AtOnce(q.origins, func(origin string) (struct{}, error) {
+		none, err := call[struct{}](ctx, q.Client, origin, PathMayForget, forgetting)
+		if errors.Is(err, ErrRefused) { // An origin of 0.5.0 looks only when it is told to forget.
+			return none, nil
+		}
+		return none, err
+	})
+	return err
 }
 
 // Missing says what became of the hosts that have long been missing, by their addresses.

@@ -66,7 +66,8 @@ type Answer struct {
 	// Unconfirmed means that the origin could not reach the log, and gives a name as it last knew it.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// AlwaysAlone means that the origin's log has never had another member. It may be a snapshot from before others joined.
-	AlwaysAlone bool `json:"always_alone,omitempty"`
+	AlwaysAlone bool   `json:"always_alone,omitempty"`
+	Run         string `json:"run,omitempty"` // as in Identity
 }
 
 // Boot is a guest's profile on its way to an origin.

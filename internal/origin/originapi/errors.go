@@ -21,6 +21,8 @@ var (
 	ErrCloned   = catalog.ErrCloned
 	ErrBusy     = store.ErrPublishing
 	ErrRefused  = errors.New("refused") // the request itself is at fault: its form, version or role
+	// ErrNowhere is ErrNotFound from a log that several members keep, to which a silent origin can have nothing to add.
+	ErrNowhere = fmt.Errorf("%w", ErrNotFound)
 	// ErrUnknown means that a change may have been made. Any other failure of a change means that it never will be.
 	ErrUnknown = errors.New("the outcome is unknown")
 	// ErrSilent marks the failure of a call that nothing answered.
@@ -43,7 +45,8 @@ var statuses = []struct {
 }
 
 type errorBody struct {
-	Error string `json:"error"`
+	Error   string `json:"error"`
+	Nowhere bool   `json:"nowhere,omitempty"`
 }
 
 // remoteError has an origin's words and a local identity.
@@ -59,7 +62,7 @@ func (e remoteError) Unwrap() error { return e.kind }
 func WriteError(w http.ResponseWriter, err error) {
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(statusOf(err))
-	_ = json.NewEncoder(w).Encode(errorBody{err.Error()}) // fails only if the caller has gone
+	_ = json.NewEncoder(w).Encode(errorBody{err.Error(), errors.Is(err, ErrNowhere)}) // fails only if the caller has gone
 }
 
 func statusOf(err error) int {
@@ -91,6 +94,9 @@ func readError(response *http.Response) error {
 		if response.StatusCode == known.status {
 			err.kind = known.err
 		}
+	}
+	if body.Nowhere {
+		err.kind = ErrNowhere
 	}
 	return err
 }

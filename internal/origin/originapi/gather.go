@@ -120,7 +120,7 @@ func askInTurn[Reply any](ctx context.Context, c *Client, origins []string, path
 }
 
 // isVerdict reports whether an error stands whatever the other origins say.
-func isVerdict(err error) bool { return errors.Is(err, ErrRemoved) }
+func isVerdict(err error) bool { return errors.Is(err, ErrRemoved) || errors.Is(err, ErrNowhere) }
 
 func (c *Client) present(origin string) bool {
 	_, absent := c.absent.Load(origin)

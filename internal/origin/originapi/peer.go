@@ -40,6 +40,7 @@ type Stock struct {
 type Confirmation struct {
 	Name    string          `json:"name"`
 	Receipt catalog.Receipt `json:"receipt,omitzero"` // the host's
+	Mark    string          `json:"mark,omitempty"`   // that of the asking member's catalogue
 }
 
 // Confirm has the client's only member look up a name or a tag by itself.

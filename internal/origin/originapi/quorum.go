@@ -39,6 +39,7 @@ type Identity struct {
 	Self    string         `json:"self,omitempty"` // its address among the members
 	Farm    catalog.FarmID `json:"farm,omitempty"`
 	Witness bool           `json:"witness,omitempty"`
+	Waking  bool           `json:"waking,omitempty"` // it has yet to enter a log, and so makes no change
 	// ShutOut has the revocations of keys that members have used. A command keeps none, and must not send images to such an origin.
 	ShutOut []keys.Revocation `json:"shut_out,omitempty"`
 }
@@ -200,6 +201,8 @@ func (q Quorum) checkMembers(ctx context.Context, m Meeting) error {
 		member, listed := m.Members[who.Self]
 		if who.Farm.Excludes(m.Farm) {
 			return otherFarm(origin, m.Origin)
+		} else if _, rejoining := m.Members[origin]; rejoining && who.Waking && q.least > 0 {
+			continue // the others are a majority, and it can only follow them
 		} else if (len(m.Members) > 1 || who.Run != q.who[m.Origin].Run) && (!listed || who.Self == "" && member.Run != who.Run || member.Witness) {
 			return stranger(origin)
 		}

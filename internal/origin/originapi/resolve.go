@@ -25,8 +25,8 @@ const (
 // SpeakFor makes this a host's client. Call it before Follow and Resolve.
 func (c *Client) SpeakFor(ledger *catalog.Ledger) { c.ledger = ledger }
 
-// Resolve finds the image that a name or a tag means. It returns ErrNotFound only if every origin says so,
-// and ErrRemoved if any does.
+// Resolve finds the image that a name or a tag means. It returns ErrNotFound only if every origin says so, or one
+// says ErrNowhere, and ErrRemoved if any does.
 //
 // On a host's client, the image is safe from gc until Release, and after that while a VM stands on it.
 func (c *Client) Resolve(ctx context.Context, ref catalog.Ref) (Image, error) {
@@ -54,6 +54,9 @@ func (c *Client) Resolve(ctx context.Context, ref catalog.Ref) (Image, error) {
 			c.ledger.Pass(0) // in case the origins have forgotten this host
 		}
 		return Image{}, err
+	}
+	if c.ledger != nil && !image.Unsure {
+		c.ledger.Revive(image.Name)
 	}
 	return image, image.explainRemoval(c.take(ref, image))
 }
@@ -127,6 +130,8 @@ func choose(name string, outcomes []outcome[Answer]) (image Image, err error) {
 		switch {
 		case o.err == nil:
 			answers = append(answers, o.reply)
+		case errors.Is(o.err, ErrNowhere):
+			return image, fmt.Errorf("image %q: %w", name, ErrNotFound)
 		case isVerdict(o.err):
 			return image, o.err
 		case !errors.Is(o.err, ErrNotFound):

@@ -133,12 +133,12 @@ func (m *Member) considerForcing(better []answer) {
 
 // ownAddr returns an address at which others have reached it, by preference one that its peers list too.
 func (m *Member) ownAddr() string {
-	for _, addr := range m.peers {
-		if slices.Contains(m.called, addr) {
+	for _, addr := range slices.Concat(m.peers, m.called) {
+		if slices.Contains(m.called, addr) && m.isSelf(addr) {
 			return addr
 		}
 	}
-	return cmp.Or(m.called...)
+	return ""
 }
 
 // damagedFounder reports whether some member had a log that it cannot read, while none has been found.
@@ -160,8 +160,9 @@ func (m *Member) found(others []answer, forget map[string]string) bool {
 	}
 	base := State{
 		Era: m.state.Era, Point: Point{m.log.Term + 1, m.log.lastIndex() + uint64(len(others)) + 1}, Commands: m.state.Commands,
-		Seats: map[uint64]Seat{1: {self, true}}, Away: m.state.Away, Forgotten: merged(m.state.Forgotten, forget),
+		Seats: map[uint64]Seat{1: {self, true}}, Forgotten: merged(m.state.Forgotten, forget),
 	}
+	base.Away = slices.DeleteFunc(m.state.addrs(), func(addr string) bool { return addr == "" || m.isSelf(addr) })
 	seeds := map[string][]byte{self: m.seed}
 	for i, a := range others {
 		addr := m.state.spelling(a.From.Addrs, a.addr)
@@ -178,8 +179,8 @@ func (m *Member) found(others []answer, forget map[string]string) bool {
 	}
 	base.Era.Epoch, base.Era.Draw, base.Era.Start = base.Era.Epoch+1, m.config.Rand.Uint64(), base.Index
 	couldGoOnAlone := m.state.lone() && len(others) > 0 && !slices.ContainsFunc(m.config.Peers, m.awaits)
-	var err error
-	if !m.log.exists() || m.state.lone() && len(others) > 0 {
+	err := m.checkCopies(others)
+	if err == nil && (!m.log.exists() || m.state.lone() && len(others) > 0) {
 		base.Machine, err = m.config.Found(base.Machine, seeds)
 	}
 	if err == nil {

@@ -22,12 +22,16 @@ type leading struct {
 }
 
 // health is when a seat was last heard from, and last heard to be able to save.
-type health struct{ heard, saving time.Duration }
+type health struct {
+	heard, saving time.Duration
+	goal          uint64 // the index that a learner must save by goalDue to get its vote
+	goalDue       time.Duration
+}
 
 // healthOf starts the count for a seat when the leader first asks, without taking it for recently heard.
 func (m *Member) healthOf(id uint64) *health {
 	if m.health[id] == nil {
-		m.health[id] = &health{m.now - recently, m.now - recently}
+		m.health[id] = &health{heard: m.now - recently, saving: m.now - recently}
 	}
 	return m.health[id]
 }
@@ -114,9 +118,9 @@ func (m *Member) nextSeatChange() *SeatChange {
 	for _, id := range m.state.ids() {
 		switch seat, h := m.state.Seats[id], m.healthOf(id); {
 		case id == m.id:
-		case seat.Voter && len(m.state.voters()) > 2 && m.now-h.saving > m.config.Timeout, !seat.Voter && m.now-h.heard > m.config.Timeout:
+		case seat.Voter && len(m.state.voters()) > 2 && m.now-h.saving > m.config.Timeout, !seat.Voter && m.now-h.heard > m.config.Timeout && !m.joining(seat):
 			return &SeatChange{ID: id}
-		case !seat.Voter && m.sound(id) && saved[id] >= m.state.Index:
+		case !seat.Voter && m.keepsUp(id, saved[id]):
 			return &SeatChange{ID: id, Seat: &Seat{seat.Addr, true}}
 		}
 	}
@@ -126,6 +130,22 @@ func (m *Member) nextSeatChange() *SeatChange {
 		}
 	}
 	return nil
+}
+
+// joining reports whether a learner answers and is still waking. On a slow link it takes long to hear of its seat.
+func (m *Member) joining(seat Seat) bool {
+	r := m.reportFrom(seat.Addr)
+	return r != nil && !r.awake() && r.Head.Era == m.state.Era
+}
+
+// keepsUp reports whether a learner can save, and has saved what was applied a moment ago. A distant one never has the very latest entry
+// of a busy log.
+func (m *Member) keepsUp(id, saved uint64) bool {
+	h := m.healthOf(id)
+	if m.now >= h.goalDue {
+		h.goal, h.goalDue = m.state.Index, m.now+m.config.Timeout/2
+	}
+	return m.sound(id) && saved >= h.goal
 }
 
 // seatOf returns the ID of the seat of the member at an address, however the seat spells it, or 0.

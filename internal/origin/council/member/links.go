@@ -16,7 +16,6 @@ type network struct {
 	peers   []string // Config.Peers, and any member to which it has given way in this run
 	links   map[string]*link
 	order   []string // the links' addresses, with the peers first
-	addrs   []string // at which it has been reached, by itself too
 	called  []string // at which others have reached it
 	gate    gate
 	wakers  []uint64 // the latest sessions for which the gate has changed
@@ -30,6 +29,7 @@ type network struct {
 type link struct {
 	reply   *Reply // the latest in this session, or nil if the last call failed
 	tried   bool   // a call has ended in this session
+	asked   Point  // what this member had committed before the call that reply ended
 	seeded  bool   // reply has the seed
 	queue   []note
 	sending *Request
@@ -37,8 +37,6 @@ type link struct {
 	due     time.Duration
 	pause   time.Duration
 }
-
-func (m *Member) isSelf(addr string) bool { return slices.Contains(m.addrs, addr) }
 
 func (m *Member) addLink(addr string) {
 	if addr != "" && m.links[addr] == nil && !m.isSelf(addr) {
@@ -149,7 +147,10 @@ func (m *Member) dueCalls() (calls []*Request) {
 		}
 		l.sending = &Request{From: m.report(), To: addr, Notes: l.queue, WantSeed: !m.log.exists() || m.state.lone() || m.forcing != ""}
 		if l.reply != nil {
-			l.sending.Gate = l.reply.From.Gate
+			l.sending.Gate, l.sending.WantLog = l.reply.From.Gate, m.straysFrom(&l.reply.From)
+			if m.rivalled(&l.reply.From) {
+				l.sending.Notes = nil
+			}
 		}
 		longest := idlePause
 		if m.seated == nil {
@@ -172,11 +173,8 @@ func including(list []string, addr string) []string {
 // Serve takes a request. Call Flush, and then Answer.
 func (m *Member) Serve(request *Request) {
 	from := &request.From
-	if !m.isSelf(request.To) {
-		m.addrs = including(m.addrs, request.To)
-		m.callAll()
-	}
-	if from.Run == m.run {
+	m.reachedAt(request.To)
+	if from.Run == m.run || !m.isSelf(request.To) {
 		return
 	}
 	if m.head().foreign(from.Head) {
@@ -185,6 +183,7 @@ func (m *Member) Serve(request *Request) {
 	}
 	m.called = including(m.called, request.To)
 	m.callBack(from)
+	m.admit(from)
 	if !from.awake() && !slices.Contains(m.wakers, from.Gate.Session) {
 		const remembered = 32
 		m.wakers = append(m.wakers[max(0, len(m.wakers)-remembered):], from.Gate.Session)
@@ -201,7 +200,7 @@ func (m *Member) Serve(request *Request) {
 
 // heeds reports whether both members have seats in one era, as far as this one knows.
 func (m *Member) heeds(from *report) bool {
-	return m.seated != nil && from.awake() && from.ID != m.id && from.Head.Era == m.state.Era && !m.state.unseated(from.ID)
+	return m.seated != nil && from.awake() && from.ID != m.id && from.Head.Era == m.state.Era && !m.state.unseated(from.ID) && !m.rivalled(from)
 }
 
 // callBack calls a caller that is new, or has changed. Only replies are trusted, since a request may be of any age.
@@ -232,11 +231,11 @@ func (m *Member) callBack(from *report) {
 // Answer returns the reply to a request that has been served.
 func (m *Member) Answer(request *Request) *Reply {
 	from, reply := &request.From, &Reply{From: m.report()}
-	if mine := reply.From.Head; from.Run != m.run && !mine.foreign(from.Head) {
+	if mine := reply.From.Head; from.Run != m.run && m.isSelf(request.To) && !mine.foreign(from.Head) {
 		reply.Resend = m.heeds(from) && request.Gate != m.gate && !m.config.Without.Fencing
 		reply.Unseated = from.Head.Era == mine.Era && m.state.unseated(from.ID)
-		reply.Forgotten = m.state.keepsOut(from.Run)
-		if !from.awake() && !mine.Lone && !m.withholding() && mine.compare(from.Head) > 0 {
+		reply.Forgotten, reply.Rivalled = m.state.keepsOut(from.Run), m.rivalled(from)
+		if !from.awake() && !mine.Lone && !m.withholding() && (mine.compare(from.Head) > 0 || request.WantLog) {
 			reply.Log = new(m.log)
 		}
 		if request.WantSeed {
@@ -246,28 +245,31 @@ func (m *Member) Answer(request *Request) *Reply {
 	return reply
 }
 
-// Replied ends a call. The reply is nil if the call failed.
-func (m *Member) Replied(request *Request, reply *Reply) {
+// Replied ends a call. The reply is nil if the call failed. It reports whether the address has led to the wrong member,
+// so that the connection must not be used again.
+func (m *Member) Replied(request *Request, reply *Reply) (misled bool) {
 	l := m.links[request.To]
 	l.sending = nil
 	if request.From.Gate.Session != m.gate.Session {
-		return
+		return false
 	}
-	if reply != nil && m.Refuses(reply.From.Format) != nil {
+	misled = reply != nil && !slices.Contains(reply.From.Addrs, request.To)
+	if reply == nil || reply.From.Run != m.run {
+		m.missedAt(request.To)
+	}
+	if reply != nil && (misled || reply.From.Run == m.run || m.Refuses(reply.From.Format) != nil) {
 		reply = nil
 	}
-	l.reply, l.tried, l.seeded = reply, true, request.WantSeed
+	l.reply, l.tried, l.seeded, l.asked = reply, true, request.WantSeed, request.From.Head.Commit
 	switch {
 	case reply == nil:
-	case reply.From.Run == m.run:
-		l.reply, m.addrs = nil, including(m.addrs, request.To)
 	case m.seated == nil:
 		m.adopt(reply)
-	case m.hasOtherHistory(request.From.Head, reply):
-		m.discardLog()
-	case reply.Unseated && request.From.ID == m.id, m.leftAlone(&reply.From):
+	case m.hasOtherHistory(request.From.Head, reply), m.leftAlone(&reply.From),
+		(reply.Unseated || reply.Rivalled && m.state.Seats[m.seatOf(request.To)].Voter) && request.From.ID == m.id:
 		m.sleep()
 	case reply.Resend:
 		l.queue = append(slices.Clip(request.Notes), l.queue...)
 	}
+	return misled
 }

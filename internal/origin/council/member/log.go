@@ -18,6 +18,14 @@ type Machine interface {
 	Restore(snapshot []byte) error
 	// Changes rises with each change that a user makes, and with nothing else. It is 0 until the first.
 	Changes() uint64
+	// Mark names the latest change that a user has made, and the history that led to it. It is "" until the first.
+	Mark() string
+	// HoldsChange reports whether the state has the change that a mark names.
+	HoldsChange(mark string) bool
+	// LacksChange reports whether it does not, and the operator has not accepted that.
+	LacksChange(mark string) bool
+	// Pardons rises each time that the operator accepts a loss.
+	Pardons() uint64
 	// Format is the version of the rules that the state has reached. A member that knows only earlier ones takes no part.
 	Format() int
 }
@@ -103,6 +111,24 @@ func (l *Log) has(state State) bool {
 	return state.Era == l.Base.Era && l.at(state.Index) == state.Point
 }
 
+// passes reports whether the log has the entry that another has committed last, and the same history before it.
+// After a restore, two histories of one era can have the same terms and indexes.
+func (l *Log) passes(other head) bool {
+	return other.Era == l.Base.Era && l.at(other.Commit.Index) == other.Commit && l.Chain(other.Commit.Index) == other.Chain
+}
+
+// Chain is State.Chain at an index that the log reaches.
+func (l *Log) Chain(index uint64) uint32 {
+	chain := l.Base.Chain
+	for _, entry := range l.Entries[:index-l.Base.Index] {
+		chain = entry.extend(chain)
+	}
+	return chain
+}
+
+// Lone reports whether no other member has a copy.
+func (l *Log) Lone() bool { return l.Base.lone() }
+
 // Rebase drops the entries up to a state, if the log has that state's point, and reports whether it has.
 func (l *Log) Rebase(base State) bool {
 	if !l.has(base) {
@@ -153,13 +179,18 @@ func (e Entry) changesVoters() bool {
 	return e.Change != nil && e.Change.ID != 0 && (e.Change.Seat == nil || e.Change.Seat.Voter)
 }
 
+// extend returns State.Chain after this entry.
+func (e Entry) extend(chain uint32) uint32 {
+	chain = crc32.Update(chain, crc32.IEEETable, fmt.Append(nil, e.Term, e.Proposal))
+	if e.Change != nil {
+		chain = crc32.Update(chain, crc32.IEEETable, fmt.Append(nil, e.Change.ID, e.Change.Seat))
+	}
+	return chain
+}
+
 // apply takes the next entry.
 func (s *State) apply(entry Entry, machine Machine) (result []byte) {
-	s.Point = Point{entry.Term, s.Index + 1}
-	s.Chain = crc32.Update(s.Chain, crc32.IEEETable, fmt.Append(nil, entry.Term, entry.Proposal))
-	if entry.Change != nil {
-		s.Chain = crc32.Update(s.Chain, crc32.IEEETable, fmt.Append(nil, entry.Change.ID, entry.Change.Seat))
-	}
+	s.Point, s.Chain = Point{entry.Term, s.Index + 1}, entry.extend(s.Chain)
 	if entry.isCommand() {
 		s.Commands++
 		return machine.Apply(s.Index, entry.Command)

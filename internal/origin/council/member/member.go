@@ -17,13 +17,15 @@ const (
 
 // Config describes a member. See council.Config for the fields that both have.
 type Config struct {
-	Peers   []string
-	Machine Machine
-	Format  int
-	Seed    func() []byte
-	Found   func(previous []byte, seeds map[string][]byte) ([]byte, error)
-	Logger  *slog.Logger
-	Rand    *rand.Rand
+	Peers      []string
+	Machine    Machine
+	Format     int
+	NewMachine func() Machine
+	Shown      func(mark string)
+	Seed       func() []byte
+	Found      func(previous []byte, seeds map[string][]byte) ([]byte, error)
+	Logger     *slog.Logger
+	Rand       *rand.Rand
 
 	Tail    int           // how many entries lie between two snapshots
 	Timeout time.Duration // how long a member may be silent, or unable to save, and keep its seat
@@ -50,6 +52,7 @@ type Member struct {
 	startedAlone bool
 
 	network
+	identity
 	waking
 	saves
 	requests
@@ -59,7 +62,7 @@ type Member struct {
 // Start begins a run on what the disk holds. If that was unreadable, the log is empty and damage says why.
 func Start(config Config, saved Log, damage error) (*Member, error) {
 	m := &Member{config: config, run: fmt.Sprintf("%016x", config.Rand.Uint64()), damage: damage}
-	m.peers, m.links = slices.Clone(config.Peers), map[string]*link{}
+	m.peers, m.links, m.holders = slices.Clone(config.Peers), map[string]*link{}, map[string]string{}
 	if saved.exists() {
 		if err := m.take(saved); err != nil {
 			return nil, err
@@ -77,10 +80,13 @@ func Start(config Config, saved Log, damage error) (*Member, error) {
 type Work struct {
 	Calls []*Request
 	Save  *Log
+	// SetAside are the logs with changes that Save lacks. They must be kept elsewhere before it is written.
+	SetAside []Log
 }
 
 // Flush acts on all that has happened since the last one.
 func (m *Member) Flush() Work {
+	m.chooseAddrs()
 	m.considerLogs()
 	for m.seated != nil {
 		m.advanceRequests()
@@ -98,7 +104,7 @@ func (m *Member) Flush() Work {
 		m.found(nil, nil)
 		return m.Flush()
 	}
-	return Work{Calls: m.dueCalls(), Save: m.dueSave()}
+	return Work{Calls: m.dueCalls(), Save: m.dueSave(), SetAside: m.displaced}
 }
 
 // Interval is the time from now to the next Tick.
@@ -183,11 +189,18 @@ func commandBytes(entries []Entry) (bytes int) {
 
 func (m *Member) head() head {
 	changes := m.config.Machine.Changes()
-	return head{
+	h := head{
 		Era: m.state.Era, Term: m.log.Term, Last: m.log.at(m.log.lastIndex()), Commit: m.state.Point, Chain: m.state.Chain,
 		Commands: m.state.Commands, Changes: changes,
 		Lone: m.state.lone(), Blank: m.log.exists() && changes == 0 && !slices.ContainsFunc(m.uncommitted(), Entry.isCommand),
 	}
+	if h.exists() {
+		h.Mark = m.config.Machine.Mark()
+	}
+	if h.exists() && m.config.Machine.Format() == m.config.Format { // Members of 0.5.0 tell of no pardons, and all must rank logs alike.
+		h.Pardons = m.config.Machine.Pardons()
+	}
+	return h
 }
 
 func (m *Member) report() report {

@@ -13,6 +13,7 @@ type Request struct {
 	Gate     gate   `json:"gate"` // the receiver's, as last heard
 	Notes    []note `json:"notes,omitempty"`
 	WantSeed bool   `json:"want_seed,omitempty"`
+	WantLog  bool   `json:"want_log,omitempty"` // although its own looks better, since that is of another history
 }
 
 // Reply answers a Request at once, from memory.
@@ -23,6 +24,7 @@ type Reply struct {
 	Resend    bool   `json:"resend,omitempty"`    // the notes were dropped, because the gate has changed
 	Unseated  bool   `json:"unseated,omitempty"`  // the caller's ID has lost its seat
 	Forgotten bool   `json:"forgotten,omitempty"` // the caller's run must stay out
+	Rivalled  bool   `json:"rivalled,omitempty"`  // another run has the caller's address
 }
 
 // gate must be quoted by every note. It changes when another member begins to wake, and a dead process cannot learn the new one.
@@ -72,6 +74,8 @@ type head struct {
 	Chain    uint32 `json:"chain"` // at Commit
 	Commands uint64 `json:"commands"`
 	Changes  uint64 `json:"changes"`
+	Mark     string `json:"mark,omitempty"`
+	Pardons  uint64 `json:"pardons,omitempty"`
 	Lone     bool   `json:"lone,omitempty"`
 	Blank    bool   `json:"blank,omitempty"`
 }
@@ -103,6 +107,8 @@ func (h head) compare(other head) int {
 	case h.Era.Log != other.Era.Log:
 		return cmp.Or(prefer(h.exists(), other.exists()), prefer(h.firm(), other.firm()), prefer(!h.Blank, !other.Blank),
 			shared, used, cmp.Compare(h.Era.Log, other.Era.Log))
+	case h.Pardons != other.Pardons && (h.Lone || h.Era != other.Era): // An accepted loss outranks every log from before it.
+		return cmp.Compare(h.Pardons, other.Pardons)
 	case h.Lone && other.Lone: // Copies of a lone log count their terms apart, so terms say nothing, and each start adds commands.
 		return cmp.Or(cmp.Compare(h.Era.Epoch, other.Era.Epoch), cmp.Compare(h.Changes, other.Changes), cmp.Compare(h.Commands, other.Commands))
 	case h.Era != other.Era:

@@ -32,7 +32,7 @@ type seated struct {
 // wake starts Raft on the log in memory.
 func (m *Member) wake() {
 	m.seated = &seated{id: m.ownSeat(), ledTerm: m.log.Term}
-	m.health = map[uint64]*health{}
+	m.health, m.home = map[uint64]*health{}, m.state.Seats[m.id].Addr
 	m.node = must(raft.NewRawNode(&raft.Config{
 		ID: m.id, ElectionTick: 2 * leaseTicks, HeartbeatTick: 2, Storage: storage{m}, Applied: m.state.Index,
 		MaxSizePerMsg: math.MaxUint64, MaxInflightMsgs: 1024, AsyncStorageWrites: true, CheckQuorum: true, PreVote: true,
@@ -131,13 +131,12 @@ func (m *Member) handleReady() {
 		var base State
 		m.failure = json.Unmarshal(ready.Snapshot.GetData(), &base)
 		if m.failure == nil {
-			m.failure = m.take(Log{Base: base, Term: m.log.Term, Commit: base.Index})
+			m.failure = m.supplant(Log{Base: base, Term: m.log.Term, Commit: base.Index})
 		}
 		if m.failure != nil {
 			m.sleep()
 			return
 		}
-		m.changed(true)
 		m.restartRequests()
 	}
 	m.append(ready.Entries)

@@ -23,6 +23,9 @@ type saves struct {
 	saveError error
 	retryAt   time.Duration
 	held      []heldNote
+	// displaced are the logs that have yet to be set aside, and displacedAt is the version that replaced the last.
+	displaced   []Log
+	displacedAt uint64
 }
 
 type heldNote struct {
@@ -72,6 +75,9 @@ func (m *Member) Saved(err error) {
 		m.durable = version
 	} else if m.needed <= version {
 		m.retryAt = m.now + saveRetry
+	}
+	if m.durable >= m.displacedAt {
+		m.displaced = nil
 	}
 	for _, h := range held {
 		switch {

@@ -88,6 +88,8 @@ func (n *names) start(m *machine) member.Machine {
 	return watched{o.Catalog, n}
 }
 
+func (n *names) blank() member.Machine { return catalog.New(time.Now) }
+
 func recordOf(name string) store.Record {
 	return store.Record{Name: name, Digest: piece.Sum([]byte(name))}
 }

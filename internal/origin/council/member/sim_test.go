@@ -46,6 +46,7 @@ type farm struct {
 
 	// reckless lets several members lose state at once. No promise holds then, but the farm must not crash or get stuck.
 	reckless bool
+	restored bool // every member has been put on a backup
 
 	applied map[uint64]string // the command at each index
 	counts  map[string]int
@@ -56,6 +57,7 @@ type farm struct {
 type application interface {
 	// start returns the state machine of a new run.
 	start(m *machine) member.Machine
+	blank() member.Machine
 	seed(m *machine) []byte
 	found(previous []byte, seeds map[string][]byte) ([]byte, error)
 }
@@ -63,8 +65,9 @@ type application interface {
 // A machine answers at its name, in either case.
 type machine struct {
 	*farm
-	name  string
-	peers []string
+	name    string
+	peers   []string
+	leadsTo *machine // where its name leads instead, if anywhere
 	*process
 
 	disk      member.Log
@@ -81,6 +84,7 @@ type process struct {
 	*member.Member
 	state       member.Machine
 	pausedUntil time.Duration
+	connections map[string]*machine // by address; each outlasts a change of the name
 	saving      *member.Log
 	waiters     []func() (done bool)
 }
@@ -184,7 +188,7 @@ type witnessed struct {
 func (w witnessed) Apply(index uint64, command []byte) []byte {
 	if first, seen := w.applied[index]; !seen {
 		w.say("entry %d is %.300s", index, command)
-	} else if first != string(command) {
+	} else if first != string(command) && !w.restored {
 		w.fail("two histories: entry %d is %s and %s", index, first, command)
 	}
 	w.applied[index] = string(command)
@@ -205,12 +209,13 @@ func (m *machine) start() {
 		}}))
 	}
 	m.say("%s starts", m.name)
-	p := &process{}
+	p := &process{connections: map[string]*machine{}}
 	m.process = p
 	p.state = m.app.start(m)
 	var err error
 	p.Member, err = member.Start(member.Config{
 		Peers: m.peers, Machine: witnessed{p.state, m.farm}, Seed: func() []byte { return m.app.seed(m) }, Found: m.app.found,
+		NewMachine: m.app.blank, Shown: func(string) {},
 		Logger: logger, Rand: m.rand, Tail: 10, Timeout: m.timeout, Without: m.without,
 	}, m.disk, nil)
 	if err != nil {
@@ -246,6 +251,12 @@ func (m *machine) flush() {
 	work := m.Flush()
 	for _, request := range work.Calls {
 		m.call(request)
+	}
+	if work.Save != nil && len(work.SetAside) > 0 {
+		m.counts["logs set aside"]++
+		if !m.restored {
+			m.fail("%s has set its log aside, although no change was lost", m.name)
+		}
 	}
 	if work.Save != nil {
 		m.save(work.Save)
@@ -325,11 +336,18 @@ func (m *machine) call(request *member.Request) {
 	end := func(reply *member.Reply) {
 		if !ended {
 			ended = true
-			m.in(p, func() { p.Replied(request, reply) })
+			m.in(p, func() {
+				misled := p.Replied(request, reply)
+				if misled || reply == nil {
+					delete(p.connections, request.To)
+				}
+			})
 		}
 	}
 	m.after(callTimeout, func() { end(nil) })
-	to := m.machines[strings.ToLower(request.To)[0]-'a']
+	named := m.machines[strings.ToLower(request.To)[0]-'a']
+	to := cmp.Or(p.connections[request.To], named.leadsTo, named)
+	p.connections[request.To] = to
 	deliver := func() {
 		if to.process == nil {
 			m.carry(to, m, func() { end(nil) })

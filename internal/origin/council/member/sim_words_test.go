@@ -3,9 +3,12 @@
 package member_test
 
 import (
+	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"strconv"
 	"strings"
 	"testing"
@@ -17,6 +20,7 @@ import (
 // counters is a state machine in which a command, "word id", adds one to a word's version.
 type counters struct {
 	Versions map[string]int
+	Trail    []byte // a checksum of the commands up to each
 	refused  map[string]bool
 	farm     *farm
 }
@@ -27,6 +31,7 @@ func (c *counters) Apply(_ uint64, command []byte) []byte {
 	}
 	word, _, _ := strings.Cut(string(command), " ")
 	c.Versions[word]++
+	c.Trail = binary.BigEndian.AppendUint32(c.Trail, crc32.ChecksumIEEE(append([]byte(c.Mark()), command...)))
 	return strconv.AppendInt(nil, int64(c.Versions[word]), 10)
 }
 
@@ -36,13 +41,32 @@ func (c *counters) Snapshot() []byte {
 }
 
 func (c *counters) Restore(snapshot []byte) error {
-	c.Versions = map[string]int{}
+	c.Versions, c.Trail = map[string]int{}, nil
 	return json.Unmarshal(snapshot, c)
 }
 
 func (c *counters) Changes() uint64 { return uint64(len(c.Versions)) }
 
 func (c *counters) Format() int { return 0 }
+
+func (c *counters) Pardons() uint64 { return uint64(c.Versions["pardon"]) }
+
+func (c *counters) Mark() string {
+	mark := binary.BigEndian.AppendUint32([]byte{byte(c.Pardons())}, uint32(len(c.Trail)))
+	return string(append(mark, c.Trail[max(0, len(c.Trail)-4):]...))
+}
+
+func (c *counters) HoldsChange(mark string) bool {
+	if mark == "" {
+		return true
+	}
+	end := int(binary.BigEndian.Uint32([]byte(mark[1:])))
+	return end <= len(c.Trail) && bytes.HasSuffix(c.Trail[:end], []byte(mark[5:]))
+}
+
+func (c *counters) LacksChange(mark string) bool {
+	return mark != "" && (uint64(mark[0]) > c.Pardons() || uint64(mark[0]) == c.Pardons() && !c.HoldsChange(mark))
+}
 
 // registers checks reads and changes of some words for linearizability. Since all members apply the same commands, versions give the only
 // possible order. So it is enough that no operation sees an earlier version than one that had been seen when it began.
@@ -65,11 +89,14 @@ type words struct {
 	registers registers
 	refused   map[string]bool
 	commands  int
+	stopped   bool // the farm refuses its clients, as when a host has shown a loss
 }
 
 func newWords() workload { return &words{registers: registers{}, refused: map[string]bool{}} }
 
 func (w *words) start(m *machine) member.Machine { return &counters{refused: w.refused, farm: m.farm} }
+
+func (w *words) blank() member.Machine { return &counters{} }
 
 func (w *words) seed(*machine) []byte { return nil }
 
@@ -82,8 +109,15 @@ func (w *words) found(previous []byte, _ map[string][]byte) ([]byte, error) {
 
 func (w *words) begin(f *farm) {
 	w.farm = f
-	f.often(60*ms, func() { w.get(oneOf(f, f.machines...), oneOf(f, "x", "y"), func() {}) })
+	f.often(60*ms, func() {
+		if !w.stopped {
+			w.get(oneOf(f, f.machines...), oneOf(f, "x", "y"), func() {})
+		}
+	})
 	f.often(oneOf(f, 150*ms, time.Second), func() {
+		if w.stopped {
+			return
+		}
 		word := oneOf(f, "x", "y")
 		w.set(oneOf(f, f.machines...), word, func() { f.after(0, func() { w.get(oneOf(f, f.machines...), word, func() {}) }) })
 	})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 )
@@ -18,6 +19,9 @@ type Status struct {
 	HasLog, Awake bool
 	Leader        string // the leader's address; "" if none is known, or it is lone
 	Seats         []Seat
+	Away          []string // the members that have lost their seats
+	Voteless      []string // those that answer, and have no vote or have yet to wake
+	Forgotten     []string
 	Awaited       []string // whom it waits for, to wake or to found
 	Wakes         int      // how often it has woken in this run
 	Superseded    bool     // in this run, it has given up a lone log for a better one
@@ -29,13 +33,19 @@ type Status struct {
 func (m *Member) Status() Status {
 	status := Status{
 		Run: m.run, Addrs: slices.Clone(m.addrs), HasLog: m.log.exists(), Awake: m.seated != nil, Seats: m.state.seatList(), Awaited: m.awaited(), Wakes: m.wakes, Problem: m.problem(),
-		Superseded: m.superseded, AllCurrent: m.allCurrent(),
+		Superseded: m.superseded, AllCurrent: m.allCurrent(), Away: m.state.Away, Forgotten: slices.Collect(maps.Keys(m.state.Forgotten)),
 	}
 	if id := m.ownSeat(); id != 0 {
 		status.Self = m.state.Seats[id].Addr
 	} else {
 		status.Self = m.state.spelling(m.addrs, cmp.Or(m.ownAddr(), cmp.Or(m.addrs...)))
 	}
+	status.Voteless = slices.DeleteFunc(m.state.addrs(), func(addr string) bool {
+		if r := m.reportFrom(addr); r != nil {
+			return m.state.Seats[r.ID].Voter
+		}
+		return !m.isSelf(addr) || m.seated != nil && m.state.Seats[m.id].Voter
+	})
 	if m.seated != nil {
 		status.Leader = m.state.Seats[m.leader].Addr
 	}
@@ -56,9 +66,9 @@ func (m *Member) awaited() []string {
 }
 
 func (m *Member) problem() error {
-	switch foreign := m.foreignProblem(); {
-	case foreign != nil:
-		return foreign
+	switch stranger := cmp.Or(m.foreignProblem(), m.identityProblem()); {
+	case stranger != nil:
+		return stranger
 	case m.seated == nil:
 		return m.wakingProblem()
 	case m.diskTrouble() != nil:
@@ -67,6 +77,8 @@ func (m *Member) problem() error {
 		return fmt.Errorf("cannot give the farm another member: %w", m.failure)
 	case !m.state.lone() && (m.leader == 0 || !m.state.majority(m.maySave)):
 		return m.NoMajority()
+	case !m.state.Seats[m.id].Voter:
+		return errors.New("this member has no vote until it has caught up with the log")
 	}
 	return nil
 }

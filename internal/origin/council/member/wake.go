@@ -1,7 +1,6 @@
 package member
 
 import (
-	"errors"
 	"slices"
 	"time"
 )
@@ -21,53 +20,12 @@ type waking struct {
 // sleep leaves Raft, and begins a session in which no earlier reply counts.
 func (m *Member) sleep() {
 	m.seated, m.held, m.sleptAt = nil, nil, m.now
+	clear(m.holders)
 	m.gate = gate{Session: m.config.Rand.Uint64()}
 	for _, l := range m.links {
 		*l = link{sending: l.sending}
 	}
 	m.updateLinks()
-}
-
-// adopt takes the log in a reply, if it is better than its own.
-func (m *Member) adopt(reply *Reply) {
-	log, mine, theirs := reply.Log, m.head(), reply.From.Head
-	reply.Log = nil
-	if log == nil || mine.foreign(theirs) || theirs.compare(mine) <= 0 || m.torn() {
-		return
-	}
-	if mine.Era == theirs.Era {
-		log.Term = max(log.Term, mine.Term)
-		log.Rebase(m.log.Base) // With an older base, a crash in the middle of the save would lose entries.
-	}
-	m.failure = m.take(*log)
-	if m.failure != nil {
-		return
-	}
-	m.changed(true)
-	m.withheldUntil = 0
-	m.updateLinks()
-	if mine.Era != theirs.Era {
-		m.config.Logger.Info("took the log from another member", "log", theirs.Era.Log, "epoch", theirs.Era.Epoch, "index", theirs.Last.Index)
-		m.callAll()
-	}
-}
-
-// hasOtherHistory reports whether a reply contradicts what this member had committed before the call, and comes from its leader or
-// denies its seat. That takes a rollback of every voter while this member was away.
-func (m *Member) hasOtherHistory(mine head, reply *Reply) bool {
-	theirs := reply.From.Head
-	if reply.Unseated {
-		return theirs.Commit.Index <= mine.Commit.Index || theirs.Commit.Term < mine.Commit.Term
-	}
-	leads := reply.From.awake() && reply.From.ID == m.leader && theirs.Era == mine.Era && theirs.Term == m.log.Term && mine.Term == m.log.Term
-	return leads && (theirs.Last.Index < mine.Commit.Index || theirs.Commit.Index == mine.Commit.Index && theirs.Chain != mine.Chain)
-}
-
-func (m *Member) discardLog() {
-	m.damage = errors.New("this origin's log has changes that the others have lost, as when they are restored from backups")
-	m.config.Logger.Error("taking the other members' log instead of its own", "err", m.damage)
-	m.log, m.state = Log{}, State{}
-	m.sleep()
 }
 
 // leftAlone reports whether the other voter of a pair has committed its own removal, and left Raft without saying so.
@@ -143,7 +101,7 @@ func (m *Member) considerWaking() {
 	for _, a := range m.answers() {
 		if theirs := a.From.Head; theirs.Era == m.state.Era {
 			term = max(term, theirs.Term)
-			if m.log.at(theirs.Commit.Index) == theirs.Commit {
+			if m.log.passes(theirs) {
 				m.commitTo(theirs.Commit.Index)
 			}
 		}
@@ -152,7 +110,7 @@ func (m *Member) considerWaking() {
 	excused := without.Waking && m.wakes == 0 || without.EveryVoter && 2*silent < len(m.state.voters())
 	// If every voter has been rolled back, a member that is no voter in this log may still have a later one.
 	listening := m.now < m.sleptAt+recently && slices.ContainsFunc(m.order, func(addr string) bool { return !m.tried(addr) })
-	if m.ownSeat() == 0 || (silent > 0 || listening) && !excused {
+	if m.ownSeat() == 0 || (silent > 0 || listening) && !excused || m.hasRival() || m.strays() || len(m.displaced) > 0 {
 		return
 	}
 	if m.pairHasSavedAll() {

@@ -5,7 +5,7 @@
 # Usage: $0 PATH_TO_SWARMBOOT. Needs root and nft. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
 [ -n "${ISOLATED:-}" ] || { unshare -n true || exit 2; ISOLATED=1 exec unshare -n bash "$0" "$@"; }
 ip link set lo up; PORT=26540
-. "$(dirname "$0")/farm.bash"
+. "$(dirname "$0")/../farm.bash"
 # The firewall knows the members by their groups.
 for group in 1 2; do printf '#!/bin/sh\nexec setpriv --regid %s --clear-groups "%s" "$@"\n' $group "$SB" >as$group; chmod +x as$group; done
 SB=$W/as1 witnessed $A $B; BIN=$W/as1 origin A; origin B; pub rc1; stop B; rm -r sB

@@ -1,0 +1,28 @@
+package catalog
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"swarmboot/internal/platform/vfs"
+)
+
+// witnessFile is empty, and is in a folder on which a witness has started last.
+const witnessFile = "witness"
+
+// NoteWitness records whether a folder is a witness's. A disk that takes no write must not stop a member, so it may fail silently.
+func NoteWitness(disk vfs.FS, dir string, witness bool) {
+	if path, noted := filepath.Join(dir, witnessFile), CheckTakesImages(disk, dir) != nil; witness && !noted {
+		_ = vfs.ReplaceFile(disk, path, nil, 0o644)
+	} else if noted && !witness {
+		_ = disk.Remove(path)
+	}
+}
+
+// CheckTakesImages fails for a witness's folder.
+func CheckTakesImages(disk vfs.FS, dir string) error {
+	if _, err := disk.Stat(filepath.Join(dir, witnessFile)); err == nil {
+		return fmt.Errorf("%s is a witness's folder, and a witness holds no images: publish into an origin's store", dir)
+	}
+	return nil
+}

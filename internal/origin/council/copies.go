@@ -1,0 +1,73 @@
+package council
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"swarmboot/internal/origin/council/member"
+	"swarmboot/internal/platform/statefile"
+)
+
+// This file has the copies of a log that a folder keeps because no other member has them. See docs/formats/log.md.
+const (
+	spareDir = "log-copy"
+	asideDir = "lost-logs"
+)
+
+// read returns the saved log, or a lone origin's second copy if that is damaged. To delete both files is to give the log up.
+func (c *Council) read() (member.Log, error) {
+	log, err := c.files.read()
+	spare, spareErr := c.spare.read()
+	c.noSpare = errors.Is(spareErr, fs.ErrNotExist)
+	if errors.Is(err, statefile.ErrDamaged) && spareErr == nil {
+		c.config.Log.Warn("repairing the log from its second copy", "err", err)
+		return spare, nil
+	}
+	return log, err
+}
+
+// write saves a log. A second copy exists only while it has every change, so it goes before another member can make one.
+func (c *Council) write(log *member.Log) error {
+	twice := log.Lone() && log.Format > firstVersion // 0.5.0 would leave it behind
+	if !twice && !c.noSpare {
+		if err := c.spare.remove(); err != nil {
+			return err
+		}
+	}
+	c.noSpare = !twice
+	err := c.config.WithRoom(func() error { return c.files.write(log) })
+	if err != nil || !twice {
+		return err
+	}
+	return c.config.WithRoom(func() error { return c.spare.write(log) })
+}
+
+// setAside keeps logs that are about to be replaced, each in a folder of its own.
+func (c *Council) setAside(logs []member.Log) error {
+	for _, log := range logs {
+		dir := filepath.Join(c.config.Dir, asideDir, fmt.Sprintf("%d-%d-%08x", log.Base.Era.Epoch, log.Commit, log.Chain(log.Commit)))
+		if err := c.config.WithRoom(func() error { return (&files{fs: c.config.FS, dir: dir}).write(&log) }); err != nil {
+			return fmt.Errorf("keeping the changes that the other members lack: %w", err)
+		} else if err := c.config.FS.SyncDir(c.config.Dir); err != nil {
+			return err
+		}
+		if c.config.SetAside != nil {
+			c.config.SetAside(dir)
+		}
+	}
+	return nil
+}
+
+func (c *Council) listSetAside() error {
+	parent := filepath.Join(c.config.Dir, asideDir)
+	entries, err := c.config.FS.ReadDir(parent)
+	if errors.Is(err, fs.ErrNotExist) || c.config.SetAside == nil {
+		return nil
+	}
+	for _, entry := range entries {
+		c.config.SetAside(filepath.Join(parent, entry.Name()))
+	}
+	return err
+}
