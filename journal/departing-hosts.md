@@ -63,3 +63,9 @@ it fetches one plan and looks its pieces up, which also counts those that it has
 | The same with `--undo`, which waits for the next batch of members | 0.04 | 0.11 | 0.51 |
 | `drain --leave` | 0.05 | 0.06 | 0.09 |
 | `gc` | 0.07 | 0.24 | 1.20 |
+
+## Silence is no last word
+
+A lapse first freed the host's images at once, which lost the disks of a host that was only cut off. It now starts the trash's grace
+([X101](bugs/X101-cut-off-ephemeral-host.md)), and counts only time in which the origins could have heard the host
+([X173](bugs/X173-pause-counts-as-silence.md)).

@@ -111,3 +111,9 @@ A move that takes 7 s had a call open to the origin just as it was paused, and w
 is still sent to one origin at a time, and hedging it would be safe, since a repeat is harmless.
 
 I also wanted a witness to lead, and the benchmark restarted leaders for three minutes without getting one. Campaigns are staggered by rank, so the other origin always won.
+
+## What the log does not know
+
+Hosts were first noted only in memory until the log took them, and the log's order was taken for age. Both lost images: see
+[X100](bugs/X100-host-off-past-the-grace.md), [N1521](bugs/N1521-gc-frees-image-bound-anew.md) and
+[N1522](bugs/N1522-gc-removes-newest-builds.md). [The roots of gc](roots-of-gc.md) has what else keeps an image.

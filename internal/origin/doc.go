@@ -38,6 +38,9 @@
 // Besides what its flags keep, gc spares an image that will get a tag when it is safe, and whatever a host that does not answer within
 // 3 s could have attached. Only safe images count toward --keep-last, and a commit counts as a release once it has had a tag.
 //
+// A client that reads an image and is no host keeps a request open to every origin. These holds are only in memory, and gc learns of
+// them when it calls the roll. See journal/roots-of-gc.md.
+//
 // Package catalog explains the grace after a restart. Its days count from the last restart before gc first found the image unused, and
 // pass only while the farm runs.
 //
@@ -66,6 +69,6 @@
 //
 // # Ephemeral hosts
 //
-// Time in which the origins are off does not count toward an ephemeral host's silence. A forgotten host that returns keeps its disks,
-// unless their image was removed and gc has freed it meanwhile.
+// Time in which the origins are off, are paused or have no majority does not count toward an ephemeral host's silence. The images of
+// one that lapses get the trash's grace. If it returns, it keeps its disks, unless gc has freed their image meanwhile.
 package origin

@@ -20,8 +20,9 @@ import (
 const (
 	// holdSilence is how long a hold outlasts a request that broke off, since its client may only be paused or cut off.
 	holdSilence = time.Hour
-	// maxRemovedHolds is how many removed images a key may hold, and still get a further one. Without a bound, a key that may only
-	// read could keep every release in the store.
+	// A key that is no publisher's keeps at most maxNamedHolds names from retention, and gets no further image while it holds
+	// maxRemovedHolds removed ones. Without these bounds, it could keep every release in the store.
+	maxNamedHolds   = 16
 	maxRemovedHolds = 16
 )
 
@@ -36,6 +37,7 @@ type holder struct{ key, image string }
 // A hold stands for all of one key's requests for one image.
 type hold struct {
 	digest   piece.Name
+	dataOnly bool
 	from     string
 	open     int       // requests
 	brokeOff time.Time // the last time that one did
@@ -96,7 +98,7 @@ func (h *holds) take(by caller, image store.Record, isRemoved func(name string) 
 			return nil, retry.Later(fmt.Errorf("exports and standalone runs with the key %s keep %d removed images from gc, so it gets no further image until one ends",
 				who.key, maxRemovedHolds))
 		}
-		h.all[who] = &hold{digest: image.Digest}
+		h.all[who] = &hold{digest: image.Digest, dataOnly: by.Role != keys.Publisher && h.countNamed(who.key) >= maxNamedHolds}
 	}
 	held := h.all[who]
 	held.open, held.from = held.open+1, by.addr
@@ -109,6 +111,15 @@ func (h *holds) take(by caller, image store.Record, isRemoved func(name string) 
 		}
 		h.dropLapsed()
 	}, nil
+}
+
+func (h *holds) countNamed(key string) (count int) {
+	for who, held := range h.all {
+		if who.key == key && !held.dataOnly {
+			count++
+		}
+	}
+	return count
 }
 
 // makeRoom reports whether a key is under its bound, for which its silent holds give way. The caller holds mu.
@@ -139,7 +150,7 @@ func (h *holds) readers() (readers []originapi.Reader) {
 	defer h.mu.Unlock()
 	h.dropLapsed()
 	for who, held := range h.all {
-		reader := originapi.Reader{Image: who.image, Digest: held.digest, Key: who.key, From: held.from}
+		reader := originapi.Reader{Image: who.image, Digest: held.digest, Key: who.key, From: held.from, DataOnly: held.dataOnly}
 		if held.open == 0 {
 			reader.Silence = max(time.Since(held.brokeOff), 1)
 		}

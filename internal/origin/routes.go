@@ -36,6 +36,7 @@ func (o *Origin) routes() http.Handler {
 	route(originapi.PathCheckIn, o.checkIn, keys.Node)
 	route(originapi.PathResolve, answer(o.resolve), everyone...)
 	route(originapi.PathAwait, o.await, everyone...)
+	route(originapi.PathHold, o.hold, everyone...)
 	route(originapi.PathGone, answer(o.gone), keys.Node)
 	route(originapi.PathHandIn, answer(o.handIn), keys.Node, keys.Origin, keys.Publisher)
 	route(originapi.PathLearn, answer(o.learn), keys.Node)

@@ -97,10 +97,10 @@ func (c *Catalog) Live() (held, unheld []store.Record) {
 func (c *Catalog) Spared() (held, unheld []store.Record) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	hosts := c.hosts()
+	hosts, roots := c.hosts(), c.state.roots(nil, 0)
 	for _, key := range c.state.Trash {
 		switch name := c.state.Names[key]; {
-		case c.state.graceLeft(name, DefaultGrace) <= 0 && !isClaimed(hosts, name):
+		case c.state.graceLeft(name, DefaultGrace) <= 0 && !isClaimed(hosts, name) && !roots.reads(name):
 		case c.holds(name):
 			held = append(held, c.held[key])
 		case name.Record.Digest != piece.Name{}:

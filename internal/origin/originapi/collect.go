@@ -147,6 +147,7 @@ func (c *collector) retire(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	roll.Readers = slices.DeleteFunc(roll.Readers, func(r Reader) bool { return r.DataOnly })
 	rule := catalog.Retention{KeepLast: c.KeepLast, OlderThan: c.OlderThan, Prefix: c.Prefix, KeepTagged: DefaultKeepTagged,
 		Heard: roll.Heard, Newest: roll.Seq, Lacking: roll.Lacking, Reading: Reading(roll.Readers, *c.Grace)}
 	if c.KeepTagged != nil {

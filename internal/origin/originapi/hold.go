@@ -38,6 +38,8 @@ type Reader struct {
 	Digest piece.Name `json:"digest"`
 	Key    string     `json:"key"`
 	From   string     `json:"from"` // the address of its latest request
+	// DataOnly means that the key holds so many images that retention may remove this one's name.
+	DataOnly bool `json:"data_only,omitempty"`
 	// Silence is how long ago its last request broke off, or 0 while one is open.
 	Silence time.Duration `json:"silence_ns,omitempty"`
 }
