@@ -179,9 +179,7 @@ func (c *releaseFlags) toOrigins(e *env, config publish.Config, options upload.O
 			u.Close()
 			return nil, err
 		}
-		if !warms {
-			u.PlanTags(tags)
-		}
+		u.PlanTags(tags)
 		return u, nil
 	}
 	err = c.run(e, config, result, open)
@@ -204,7 +202,10 @@ func (c *releaseFlags) toOrigins(e *env, config publish.Config, options upload.O
 		result.Warming, result.remarks = &warming, result.remarks+"\n"+describeWarming(warming)
 	}
 	if warms && len(tags) > 0 {
-		u.PlanTags(tags)
+		if !result.Warming.Succeeded() {
+			result.remarks += "\nno tag moves until the hosts are warm, unless you move it with `swarmboot tag`"
+			return nil
+		}
 		if _, err := u.Bind(e.ctx, result.Record); err != nil {
 			return retry.Later(fmt.Errorf("%s is published, and its tags remain to be moved: %w", result.Name, err))
 		}

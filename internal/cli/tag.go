@@ -14,6 +14,7 @@ import (
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/retry"
 )
 
 // quorumFlag is that of the commands that can do without an origin.
@@ -96,15 +97,22 @@ func moveTag(e *env, flags farmFlags, quorum quorumFlag, tagging catalog.Tagging
 	}
 	defer client.Close()
 	done, err := client.Tag(e.ctx, tagging, least)
-	if err != nil {
+	plainBack := tagging.Back && tagging.If.Name == ""
+	if plainBack && retry.Worthwhile(err) {
+		return fmt.Errorf("%w; add --if and the image to undo, so that a repeat cannot undo a newer release", err)
+	} else if err != nil {
 		return err
 	}
-	return e.printChange(done, func(w io.Writer) {
+	err = e.printChange(done, func(w io.Writer) {
 		fmt.Fprintln(w, describeMove(done.Tagged))
 		if done.Repeat && tagging.Back {
 			fmt.Fprintf(w, "to go further back, run `swarmboot tag --back %s --if %s`\n", done.Tag, done.Image.Name)
 		}
 	})
+	if err == nil && plainBack {
+		client.Acknowledge(e.ctx, tagging.Tag)
+	}
+	return err
 }
 
 func describeMove(done catalog.Tagged) string {

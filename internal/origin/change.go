@@ -91,7 +91,8 @@ func permit(key keys.Holder, c catalog.Command) (catalog.Command, error) {
 	case c.ID == "" && c.Sweep == nil && c.ForgetHosts == nil || CheckLabel(c.ID) != nil:
 		return command, errors.New("the command needs a short ID")
 	case c.Bind != nil:
-		command.Bind = &catalog.Binding{Record: c.Bind.Record, Tags: c.Bind.Tags, Rereaders: max(c.Bind.Rereaders, 0), Since: c.Bind.Since}
+		command.Bind = &catalog.Binding{Record: c.Bind.Record, Tags: c.Bind.Tags, Later: c.Bind.Later, Warm: c.Bind.Warm,
+			Rereaders: max(c.Bind.Rereaders, 0), Since: c.Bind.Since}
 		if store.CheckName(c.Bind.Base) == nil && key.Role != keys.Contributor {
 			command.Bind.Base = c.Bind.Base
 		}
@@ -99,7 +100,7 @@ func permit(key keys.Holder, c catalog.Command) (catalog.Command, error) {
 		record.Published, record.Publisher, record.Unfinished = command.At, key.String(), false
 		if key.Role == keys.Contributor {
 			record.Commit = true // or it could push the releases out of --keep-last
-			if len(c.Bind.Tags) > 0 {
+			if len(c.Bind.Tags)+len(c.Bind.Later) > 0 {
 				return command, errors.New("a contributor's key may not move a tag")
 			}
 		}
@@ -128,15 +129,15 @@ func (o *Origin) prepareBinding(r *http.Request, b *catalog.Binding) (release fu
 	if pinErr != nil {
 		unpin = func() {}
 	}
-	unclaim, err := o.claim(ctx, append([]string{record.Name}, b.Tags...))
+	unclaim, err := o.claim(ctx, slices.Concat([]string{record.Name}, b.Tags, b.Later))
 	if err != nil {
 		unpin()
 		return nil, err
 	}
-	if _, unbound := o.catalog.Image(record.Name); errors.Is(unbound, store.ErrNotFound) {
+	if bound, unbound := o.catalog.Image(record.Name); errors.Is(unbound, store.ErrNotFound) {
 		err = o.checkUnbound(r, b)
-	} else if pending := o.catalog.Pending(record.Name); pending != nil {
-		b.Promised, err = pending.Tags, o.checkReadied(r, b)
+	} else if unbound == nil && bound.Digest == record.Digest {
+		err = o.checkBound(r, b, bound)
 	}
 	if err != nil {
 		unclaim()
@@ -160,6 +161,21 @@ func (o *Origin) checkReadied(r *http.Request, b *catalog.Binding) error {
 	default:
 		return nil
 	}
+}
+
+// checkBound prepares a further entry for a name. One that may make the image safe, or move a tag to it, needs it recorded here.
+func (o *Origin) checkBound(r *http.Request, b *catalog.Binding, bound store.Record) error {
+	held := o.catalog.Holds(bound.Name)
+	if !held || o.catalog.Pending(bound.Name) != nil {
+		if err := o.checkReadied(r, b); err != nil {
+			return err
+		}
+	}
+	b.Promised = o.catalog.Due(bound.Name, false)
+	if !held && b.Rereaders == 0 {
+		return retry.Later(o.shelve(bound))
+	}
+	return nil
 }
 
 func (o *Origin) checkUnbound(r *http.Request, b *catalog.Binding) (err error) {
@@ -216,7 +232,7 @@ func (o *Origin) claim(ctx context.Context, words []string) (release func(), _ e
 
 func (o *Origin) auditOutcome(ctx context.Context, command catalog.Command, outcome catalog.Outcome) {
 	if command.Bind != nil && command.Bind.Rereaders > 0 {
-		o.audit(ctx, "bootable", "image", outcome.Image.Name, "digest", outcome.Image.Digest, "tags", command.Bind.Tags)
+		o.audit(ctx, "bootable", "image", outcome.Image.Name, "digest", outcome.Image.Digest, "tags", slices.Concat(command.Bind.Tags, command.Bind.Later))
 	} else if command.Bind != nil {
 		o.audit(ctx, "published", "image", outcome.Image.Name, "digest", outcome.Image.Digest)
 	}

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -67,7 +68,7 @@ func TestOriginsFinishAContributorsPublishThatBrokeOff(t *testing.T) {
 	job := must.Get(originapi.NewClient([]string{r.origins[0].addr}, ring, keys.Contributor))
 	defer job.Close()
 	mend := r.origins[0].failOn(writesRecord)
-	if _, _, err := uploadToAll(t.Context(), job, "job-1", tinyImage); err != nil || r.origins[0].has("job-1") {
+	if _, _, err := uploadToAll(t.Context(), job, "job-1", tinyImage); !errors.Is(err, originapi.ErrUnknown) || r.origins[0].has("job-1") {
 		t.Fatalf("with its name bound and no record, the publish gave %v", err)
 	}
 	mend()

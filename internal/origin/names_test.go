@@ -193,7 +193,8 @@ func TestOriginsFinishAPublishThatBrokeOffAfterItsName(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2)
 	mendFirst, mendSecond := r.origins[0].failOn(writesRecord), r.origins[1].failOn(writesRecord)
-	r.publish("rc", numbered(1)) // the entry is the commit point
+	_, _, err := uploadToAll(t.Context(), r.client(keys.Publisher), "rc", numbered(1))
+	expectUnknown(t, err) // the entry is the commit point
 	eventually(t, "the publish has ended", func() bool {
 		record := must.Get(r.origins[0].catalog.Image("rc"))
 		return !r.origins[0].offers(record) && !r.origins[1].offers(record)

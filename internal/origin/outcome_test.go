@@ -169,7 +169,8 @@ func TestAPublishMovesAllItsTagsInOneEntryOrNone(t *testing.T) {
 	before := s.catalog.Summary().Decided
 	tagged := r.publishTagged("rc2", numbered(2), "latest", "stable")
 	must.Pass(t, s.confirm(t.Context()))
-	if entries := s.catalog.Summary().Decided - before; entries != 1 || len(tagged) != 2 || tagged[0].Was != "rc1" || tagged[1].Image.Name != "rc2" {
+	// The first entry promises the tags.
+	if entries := s.catalog.Summary().Decided - before; entries != 2 || len(tagged) != 2 || tagged[0].Was != "rc1" || tagged[1].Image.Name != "rc2" {
 		t.Errorf("%d entries did %+v", entries, tagged)
 	}
 
@@ -181,7 +182,7 @@ func TestAPublishMovesAllItsTagsInOneEntryOrNone(t *testing.T) {
 	r.wantTag("stable", "rc2")
 }
 
-// The tag moves before any origin has written the image's record.
+// The name is bound before any origin has written the image's record, and the tag moves afterwards.
 func TestATagIsAttachedWhileItsPublishEnds(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2)
@@ -193,15 +194,21 @@ func TestATagIsAttachedWhileItsPublishEnds(t *testing.T) {
 		_, _, err := uploadTagged(t.Context(), r.client(keys.Publisher), 0, "rc2", numbered(2), "latest")
 		return err
 	})
-	eventually(t, "the tag gives the new image, and never fails", func() bool {
-		image, err := h.Resolve(t.Context(), catalog.Ref{Name: "latest"})
+	attach := func(word string) string {
+		image, err := h.Resolve(t.Context(), catalog.Ref{Name: word})
 		must.Pass(t, err)
 		for _, s := range r.origins {
 			must.Get(s.read(image.Digest))
 		}
-		return image.Name == "rc2"
+		return image.Name
+	}
+	eventually(t, "the name is bound", func() bool {
+		_, err := r.origins[0].catalog.Image("rc2")
+		return attach("latest") == "rc1" && err == nil
 	})
+	attach("rc2")
 	first()
 	second()
+	eventually(t, "the tag gives the new image, and never fails", func() bool { return attach("latest") == "rc2" })
 	must.Pass(t, publishing.Wait())
 }

@@ -127,7 +127,7 @@ func TestRotOnEveryOriginKeepsAnImageFromBeingSafe(t *testing.T) {
 	r := rigOnRealDisks(t, 2)
 	r.publishTagged("rc1", firstRelease, "latest")
 	r.spoil(firstRelease[:512<<10])
-	err := r.publishInStages(0, func(func()) {})
+	err := r.publishAs(upload.Options{Name: "rc2", RereadLater: true, Early: true}) // any other would not bind the name
 	if expectUnknown(t, err); !errors.Is(err, store.ErrIncomplete) {
 		t.Errorf("the publish gives %v", err)
 	}

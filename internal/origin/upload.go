@@ -111,7 +111,7 @@ func (o *Origin) ready(r *http.Request, asked originapi.Ready) (none struct{}, _
 		return none, err
 	}
 	lease.Keep(record.Digest)
-	if _, unbound := o.catalog.Image(record.Name); unbound != nil && !record.Commit && callerOf(r.Context()).Role != keys.Contributor {
+	if _, unbound := o.catalog.Image(record.Name); unbound != nil && lease.extent(record.Digest) == "" && !record.Commit && callerOf(r.Context()).Role != keys.Contributor {
 		passed := o.planBeforeBinding(record)
 		defer func() { passed <- err == nil }()
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"time"
 
 	"swarmboot/internal/image/store"
@@ -14,40 +13,63 @@ import (
 	"swarmboot/internal/platform/retry"
 )
 
-// Finish returns once the image is safe: its name is bound, and each origin of the upload has written or read every piece.
-// If it fails after it may have bound the name, it does so with originapi.ErrUnknown. The origins set the time and the order,
-// and the parent if r has none.
+// Finish returns once the image is safe: its name is bound, and each origin of the upload has written or read every piece, and
+// has recorded that. If it fails after it may have bound the name, it does so with originapi.ErrUnknown. The origins set the time
+// and the order, and the parent if r has none.
 func (u *Upload) Finish(ctx context.Context, r store.Record) (store.Record, error) {
-	if !u.staged && u.early == nil {
-		return u.finishAtOnce(ctx, r)
-	} else if err := u.prepareBoot(r); err != nil {
+	if err := u.prepare(r); err != nil {
 		return r, err
-	} else if !u.staged { // an earlier try has bound the name
-		u.bootable(r)
-		return u.makeSafe(ctx, r, 0)
 	}
-	q := u.remaining()
-	first, err := q.Bind(ctx, u.id, catalog.Binding{Record: timedToNow(r), Tags: u.tags, Base: u.base, Rereaders: cmp.Or(u.least, q.Copies())})
+	first, err := u.remaining().Bind(ctx, u.id, u.firstBinding(timedToNow(r)))
 	if err != nil {
 		return r, err
-	} else if u.early == nil {
-		u.shelve(ctx, r)
 	}
-	u.bootable(first.Image)
-	r, err = u.makeSafe(ctx, first.Image, first.Decision)
+	u.since = first.Decision
+	if first.Image.Seq <= u.meeting.Seq { // A repeat overtakes only what the log had when it began.
+		u.since = u.meeting.Decided + 1
+	}
+	r, err = u.conclude(ctx, first.Image)
 	return r, betweenStages(first.Image.Name, err)
 }
 
-func (u *Upload) finishAtOnce(ctx context.Context, r store.Record) (store.Record, error) {
-	if err := u.deliver(r, originapi.Sound); err != nil {
-		return r, err
+// firstBinding moves no tag, since no origin has recorded the image yet.
+func (u *Upload) firstBinding(r store.Record) catalog.Binding {
+	b := catalog.Binding{Record: r, Base: u.base, Later: u.tags, Warm: u.warms}
+	if u.staged {
+		b.Rereaders = cmp.Or(u.least, u.remaining().Copies())
 	}
-	r, err := u.Bind(ctx, timedToNow(r))
-	if err == nil {
-		u.shelve(ctx, r)
+	if u.staged && !u.warms { // origins of 0.5.0 understand this form too
+		b.Tags, b.Later = u.tags, nil
+	}
+	return b
+}
+
+// conclude takes the steps that follow the first binding.
+func (u *Upload) conclude(ctx context.Context, r store.Record) (store.Record, error) {
+	if u.lending {
+		u.bootable(r)
+		if err := u.deliver(r, originapi.Whole); err != nil {
+			return r, err
+		}
+	}
+	if err := u.shelve(ctx, r); err != nil {
+		return r, err
+	} else if !u.lending {
 		u.bootable(r)
 	}
-	return r, err
+	if u.staged {
+		if err := u.ready(r, originapi.Sound); err != nil {
+			return r, err
+		}
+	}
+	switch {
+	case len(u.tags) > 0 && !u.warms:
+		return u.Bind(ctx, r)
+	case u.staged:
+		return u.bindSafe(ctx, r, nil)
+	default:
+		return r, nil
+	}
 }
 
 // timedToNow adds the time since a record was made to that of its publish.
@@ -58,33 +80,47 @@ func timedToNow(r store.Record) store.Record {
 	return r
 }
 
-// prepareBoot returns once the origins could serve all of the image.
-func (u *Upload) prepareBoot(r store.Record) error {
-	if u.early == nil {
-		return u.deliver(r, originapi.Whole)
-	} else if err := u.early.completeIndex(); err != nil {
+// prepare returns once the image may have its name: the origins could serve all of it or, in one stage, each has read it.
+func (u *Upload) prepare(r store.Record) error {
+	if !u.staged {
+		return u.deliver(r, originapi.Sound)
+	}
+	if u.early != nil {
+		if err := u.early.completeIndex(); err != nil {
+			return err
+		}
+		u.lending = u.baseCheck.Wait() == nil // the spool lacks what the image takes over from a base
+	}
+	if u.lending {
+		return u.ready(r, originapi.Indexed)
+	} else if err := u.deliver(r, originapi.Whole); err != nil {
 		return err
 	}
-	return u.ready(r, originapi.Indexed)
+	return u.awaitFirstRereader(r)
 }
 
-// makeSafe takes the decision that made the image bootable, if that was this upload's.
-func (u *Upload) makeSafe(ctx context.Context, r store.Record, since uint64) (store.Record, error) {
-	if u.early != nil {
-		<-u.early.drained
-		if err := u.deliver(r, originapi.Whole); err != nil {
-			return r, err
+// awaitFirstRereader returns once one origin has a sound copy of every piece, from which the others can mend theirs. They read on.
+func (u *Upload) awaitFirstRereader(r store.Record) (failures error) {
+	origins := u.remaining().Origins()
+	verdicts := make(chan error, len(origins))
+	for _, origin := range origins {
+		u.background.Go(func() { verdicts <- u.lease(origin).Ready(u.dealWith(u.ctx, origin), r, originapi.Sound) })
+	}
+	for range origins {
+		err := <-verdicts
+		if err == nil {
+			return nil
 		}
-		u.shelve(ctx, r)
+		failures = errors.Join(failures, err)
 	}
-	if err := u.ready(r, originapi.Sound); err != nil {
-		return r, err
-	}
-	return u.bindSafe(ctx, r, since)
+	return cmp.Or(context.Cause(u.ctx), repairable(failures))
 }
 
 // deliver ends the sending of pieces, and has the origins check the result.
 func (u *Upload) deliver(r store.Record, extent originapi.Extent) error {
+	if u.early != nil {
+		<-u.early.drained
+	}
 	if err := u.complete(); err != nil {
 		return err
 	}
@@ -94,25 +130,36 @@ func (u *Upload) deliver(r store.Record, extent originapi.Extent) error {
 // ready fails unless each origin that the upload needs has the image to an extent.
 func (u *Upload) ready(r store.Record, extent originapi.Extent) error {
 	_, err := askAll(u.transfer, func(l originapi.Lease) ([]struct{}, error) { return nil, l.Ready(u.ctx, r, extent) })
+	return repairable(err)
+}
+
+// repairable marks a lack of pieces as worth a repeat, which brings them.
+func repairable(err error) error {
 	if errors.Is(err, store.ErrIncomplete) {
 		return retry.Later(err)
 	}
 	return err
 }
 
-func (u *Upload) shelve(ctx context.Context, r store.Record) {
-	if err := u.remaining().Shelve(ctx, r); err != nil && !errors.Is(err, store.ErrRemoved) {
-		slog.Warn("the image is published, and an origin that has all of its pieces has yet to record that", "err", err)
-	}
+// shelve fails unless each origin that the upload needs has recorded the image. Any other offers it only while the lease lasts.
+func (u *Upload) shelve(ctx context.Context, r store.Record) error {
+	_, err := originapi.AtOnce(u.remaining().Origins(), func(origin string) (none struct{}, _ error) {
+		err := u.lease(origin).Shelve(u.dealWith(ctx, origin), r)
+		if err == nil || u.drop(origin, err) {
+			return none, nil
+		}
+		return none, err
+	})
+	return err
 }
 
-// Bind is Finish's last entry alone. For an image that is finished, it moves the tags that have been planned since.
+// Bind is the last entry alone, which moves the tags. Finish leaves it to the caller if hosts are to be warmed first.
 func (u *Upload) Bind(ctx context.Context, r store.Record) (store.Record, error) {
-	return u.bindSafe(ctx, r, 0)
+	return u.bindSafe(ctx, r, u.tags)
 }
 
-func (u *Upload) bindSafe(ctx context.Context, r store.Record, since uint64) (store.Record, error) {
-	outcome, err := u.remaining().Bind(ctx, u.id, catalog.Binding{Record: r, Tags: u.tags, Since: since})
+func (u *Upload) bindSafe(ctx context.Context, r store.Record, tags []string) (store.Record, error) {
+	outcome, err := u.remaining().Bind(ctx, u.id, catalog.Binding{Record: r, Tags: tags, Since: u.since})
 	u.tagged = outcome.Tagged
 	return outcome.Image, err
 }

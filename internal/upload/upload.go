@@ -4,22 +4,28 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/retry"
 )
 
 // Options say how an upload goes. The zero value needs every origin, is shown to no host, and has one stage.
 type Options struct {
-	Least    int // origins that must take it; 0 = all
+	Least int // origins that must take it; 0 = all
+	// Audience is the hosts that fetch the image meanwhile. If that is everyone, the tags wait until they are warm.
 	Audience originapi.Audience
 
 	// Name is the image's. Only the next two need it.
 	Name string
-	// RereadLater binds a new name before the origins read the pieces that they hold. If one then proves damaged on all of them,
-	// Finish fails with store.ErrIncomplete, and another upload must bring it.
+	// RereadLater has the origins read the pieces that they hold only at the end, and binds a new name once the first has done so.
+	// If a piece proves damaged on all of them, Finish fails with store.ErrIncomplete, and another upload must bring it.
 	RereadLater bool
 	// Early binds the name before the pieces are sent, so guests boot during the upload. It is off by default, since their reads
 	// then wait for a publisher that has died. Turn it on if much of an image is new, or the link is slow. See journal/early-publish.md.
@@ -35,13 +41,18 @@ type Upload struct {
 	meeting  originapi.Meeting
 	finds    *findQueue
 	early    *early // nil unless Options.Early
-	staged   bool   // the name is bound twice
+	staged   bool   // the image is bootable before it is safe
+	lending  bool   // it is bootable before the origins have its pieces
 	bootable func(store.Record)
 
-	name string
-	base string // see catalog.Binding
+	name      string
+	base      string         // see catalog.Binding
+	lookedUp  sync.Map       // store.Record, by digest
+	baseCheck errgroup.Group // fails unless every origin has an early upload's base whole
 
 	tags   []string // that move once the image is safe
+	warms  bool     // and once the hosts are warm
+	since  uint64   // see catalog.Binding
 	tagged []catalog.Tagged
 }
 
@@ -56,15 +67,16 @@ func Start(ctx context.Context, client *originapi.Client, options Options) (*Upl
 	if err != nil {
 		return nil, err
 	}
-	u := &Upload{transfer: t, meeting: m, name: options.Name, bootable: options.Bootable}
+	u := &Upload{transfer: t, meeting: m, name: options.Name, bootable: options.Bootable,
+		staged: options.Early, warms: options.Audience == originapi.Everyone}
 	if u.bootable == nil {
 		u.bootable = func(store.Record) {}
 	}
-	if options.RereadLater || options.Early {
-		_, err := u.Image(ctx, options.Name) // the publish itself meets any other failure
+	if options.RereadLater && !options.Early {
+		_, err := u.Image(ctx, options.Name) // one stage is right whatever the name means
 		u.staged = errors.Is(err, store.ErrNotFound)
 	}
-	unread := options.RereadLater && (u.staged || options.Early)
+	unread := options.RereadLater && u.staged
 	u.finds = newFindQueue(func(contents []store.Content) []store.Found { return t.find(contents, unread) })
 	if options.Early {
 		u.early, err = t.startEarly()
@@ -99,23 +111,35 @@ func (u *Upload) Get(ctx context.Context, ref piece.Ref, _ piece.Need) ([]byte, 
 	return u.remaining().Piece(ctx, ref.Name)
 }
 
-// Image looks up a name or a tag.
-func (u *Upload) Image(ctx context.Context, name string) (store.Record, error) {
-	q, origin := u.remaining(), u.meeting.Origin
-	if !q.Has(origin) {
-		origin = q.Origins()[0]
+// Image looks up a name or a tag. Any origin that answers has the farm's word, so one that fails is passed over.
+func (u *Upload) Image(ctx context.Context, name string) (_ store.Record, failures error) {
+	q := u.remaining()
+	origins := q.Origins()
+	if i := slices.Index(origins, u.meeting.Origin); i > 0 {
+		origins[0], origins[i] = origins[i], origins[0]
 	}
-	return q.LookUp(ctx, origin, name)
+	for _, origin := range origins {
+		image, err := q.LookUp(ctx, origin, name)
+		if !retry.Worthwhile(err) {
+			u.lookedUp.Store(image.Digest, image)
+			return image, err
+		}
+		failures = errors.Join(failures, err)
+	}
+	return store.Record{}, failures
 }
 
 // ReadAhead has the origins start to reread an image that most of the upload's pieces will come from.
-// An upload in stages leaves that until it is bootable, which the reading would only delay.
+// An early upload leaves that until it is bootable, and only asks whether they know of a piece that it lacks.
 func (u *Upload) ReadAhead(digest piece.Name) {
-	if u.staged {
-		return
-	}
+	found, _ := u.lookedUp.Load(digest)
+	base, _ := found.(store.Record) // an origin refuses a zero record
 	for _, origin := range u.remaining().Origins() {
-		u.background.Go(func() { _ = u.lease(origin).ReadAhead(u.ctx, digest) }) // Finish meets any failure
+		if u.early != nil {
+			u.baseCheck.Go(func() error { return u.lease(origin).Ready(u.dealWith(u.ctx, origin), base, originapi.Whole) })
+		} else {
+			u.background.Go(func() { _ = u.lease(origin).ReadAhead(u.ctx, digest) }) // Finish meets any failure
+		}
 	}
 }
 
@@ -132,7 +156,7 @@ func (u *Upload) CheckTags(ctx context.Context, tags []string) error {
 	return nil
 }
 
-// PlanTags has Finish move some tags, in the entry that makes the image safe.
+// PlanTags has Finish promise some tags in its first entry, and move them in its last.
 func (u *Upload) PlanTags(tags []string) { u.tags = tags }
 
 // Tagged says what became of the tags.

@@ -27,6 +27,8 @@ type Command struct {
 	Remove *Removal   `json:"remove,omitempty"`
 	Retire *Retention `json:"retire,omitempty"`
 	Pardon bool       `json:"pardon,omitempty"` // accepts that history was lost
+	// Answered names a tag whose rollback's result has reached the operator.
+	Answered string `json:"answered,omitempty"`
 
 	// The others, which are harmless when they are repeated or late.
 	Sweep        *Sweep            `json:"sweep,omitempty"`
@@ -147,6 +149,8 @@ func (s *State) change(c Command) (outcome Outcome, err error) {
 		outcome.Decision = s.History.Decided
 	case c.Tag != nil:
 		outcome.Tagged, err = s.tag(c, *c.Tag)
+	case c.Answered != "" && s.upgraded():
+		s.acknowledge(c)
 	case c.Remove != nil:
 		outcome.Retired.Removed, err = s.remove(c, *c.Remove)
 	case c.Retire != nil:

@@ -34,11 +34,14 @@ type Binding struct {
 	// Base names the image that the publish reads in place of a backing file. Its repeat needs that until the image is safe.
 	Base string `json:"base,omitempty"`
 
-	// Rereaders leaves a new name only bootable, and its tags Pending. It changes nothing of a name that is bound already.
+	// Rereaders leaves a new name only bootable, and its tags Pending. A name that is bound already keeps its stage.
 	Rereaders int `json:"rereaders,omitempty"`
-	// Since is the Decision of this publish's first binding, if this is its second. The tags' moves count as made then.
+	// Later has tags that are only promised, and Warm says that they wait until the hosts are warm.
+	Later []string `json:"later,omitempty"`
+	Warm  bool     `json:"warm,omitempty"`
+	// Since is the Decision of this publish's first binding, or for a repeat the next after its start. The tags' moves count as made then.
 	Since uint64 `json:"since,omitempty"`
-	// Promised repeats the name's pending tags, since an entry must name every tag that it may move. See Catalog.Touching.
+	// Promised has the tags of other publishes that are now due, since an entry must name every tag that it may move. See Catalog.Touching.
 	Promised []string `json:"promised,omitempty"`
 }
 
@@ -48,7 +51,11 @@ func (s *State) bind(c Command, b Binding) (store.Record, []Tagged, error) {
 	if err != nil {
 		return record, nil, err
 	}
-	for _, tag := range b.Tags {
+	own := b.Tags
+	if s.upgraded() {
+		own = slices.Concat(b.Tags, b.Later)
+	}
+	for _, tag := range own {
 		if tag == record.Name {
 			return record, nil, NotATag(tag)
 		} else if err := s.checkMove(c, tag, record.Name); err != nil {
@@ -67,9 +74,10 @@ func (s *State) bind(c Command, b Binding) (store.Record, []Tagged, error) {
 		if !bound {
 			s.Names[record.Name] = Name{Record: record, Pending: &Pending{Rereaders: b.Rereaders, Tags: b.Tags, Decision: s.History.Decided, Base: b.Base}}
 		}
+		s.promise(record.Name, own, b.Warm)
 		return record, nil, nil
 	}
-	s.Names[record.Name] = Name{Record: record, FormerSeq: before.FormerSeq}
+	s.Names[record.Name] = Name{Record: record, FormerSeq: before.FormerSeq, Promises: before.Promises}
 	if b.Proposal && !bound && s.upgraded() {
 		s.noteAdoption(b)
 	}
@@ -78,11 +86,12 @@ func (s *State) bind(c Command, b Binding) (store.Record, []Tagged, error) {
 		tagged = append(tagged, s.release(tag, record, c.At, min(cmp.Or(b.Since, s.History.Decided), s.History.Decided)))
 	}
 	// These are the tags of a publish that was cut off. It undoes no later move, and nobody is left to hear of a refusal.
-	for _, tag := range b.Promised {
-		if !slices.Contains(b.Tags, tag) && s.awaitsTag(before, tag) && !s.Tags[tag].movedAfter(before.Pending.Decision) {
-			s.release(tag, record, c.At, before.Pending.Decision)
+	for _, p := range before.promises() {
+		if slices.Contains(b.Promised, p.Tag) && !slices.Contains(own, p.Tag) && s.stands(before, p) {
+			s.release(p.Tag, record, c.At, p.Decision)
 		}
 	}
+	s.promise(record.Name, b.Later, b.Warm)
 	return s.Names[record.Name].Record, tagged, nil
 }
 
@@ -91,6 +100,9 @@ func (s *State) bind(c Command, b Binding) (store.Record, []Tagged, error) {
 func (s *State) release(tag string, image store.Record, at time.Time, decision uint64) Tagged {
 	if s.movedSince(tag, image) {
 		was := s.Tags[tag].Image()
+		if was == image.Name {
+			s.repeat(tag, Move{Decision: decision})
+		}
 		return Tagged{Tag: tag, Image: image, Was: was, Stayed: was != image.Name}
 	}
 	return s.move(tag, Move{Image: image.Name, At: at, Decision: max(decision, s.Tags[tag].last().Decision)})

@@ -24,7 +24,10 @@ func (s *State) roots(reading []piece.Name, keepTagged int) roots {
 	r := roots{reading, map[string]bool{}, map[string]bool{}, map[string]bool{}}
 	for key, name := range s.Names {
 		if name.live() && name.Pending != nil {
-			r.bases[name.Pending.Base], r.tagged[key] = true, s.awaitsAnyTag(name)
+			r.bases[name.Pending.Base] = true
+		}
+		if s.awaitsAnyTag(name) {
+			r.tagged[key] = true
 		}
 	}
 	for _, moves := range s.Tags {

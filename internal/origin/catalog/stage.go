@@ -40,25 +40,6 @@ func (s *State) checkSafe(name string) error {
 	return nil
 }
 
-// awaitsTag reports whether an image is only bootable, and its publish would move a tag to it if that ended now.
-func (s *State) awaitsTag(n Name, tag string) bool {
-	return n.Pending != nil && !s.movedSince(tag, n.Record) && s.checkTag(tag, n.Record.Name) == nil
-}
-
-func (s *State) awaitsAnyTag(n Name) bool {
-	return n.Pending != nil && slices.ContainsFunc(n.Pending.Tags, func(tag string) bool { return s.awaitsTag(n, tag) })
-}
-
-// promisedAfter reports whether an image that was bound after a decision is still to get a tag.
-func (s *State) promisedAfter(tag string, decision uint64) bool {
-	for _, name := range s.Names {
-		if p := name.Pending; p != nil && p.Decision > decision && slices.Contains(p.Tags, tag) {
-			return true
-		}
-	}
-	return false
-}
-
 // Pending returns nil unless a name is live and only bootable.
 func (c *Catalog) Pending(name string) *Pending {
 	c.mu.RLock()
@@ -69,12 +50,13 @@ func (c *Catalog) Pending(name string) *Pending {
 	return nil
 }
 
-// Unfinished lists the live images that are only bootable, or that this origin's store has no record of. The oldest is first.
+// Unfinished lists the live images that are only bootable, that a tag is due to, or that this origin's store has no record of.
+// The oldest is first.
 func (c *Catalog) Unfinished() []store.Record {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	return slices.DeleteFunc(c.state.liveRecords(), func(r store.Record) bool {
 		name := c.state.Names[r.Name]
-		return name.Pending == nil && c.holds(name)
+		return name.Pending == nil && c.holds(name) && len(c.state.due(name, false)) == 0
 	})
 }

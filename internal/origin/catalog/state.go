@@ -18,7 +18,8 @@ type State struct {
 	Members map[string]Member `json:"members"` // by address, which is "" for a lone origin
 	Names   map[string]Name   `json:"names"`
 	Tags    map[string]Tag    `json:"tags"`
-	Hosts   map[string]Host   `json:"hosts"` // by ID
+	Turns   map[string]Turn   `json:"turns,omitempty"` // by tag
+	Hosts   map[string]Host   `json:"hosts"`           // by ID
 	// Forgotten is by ID too. It is replaced, and never changed in place.
 	Forgotten map[string]Forgotten `json:"forgotten,omitempty"`
 
@@ -54,6 +55,8 @@ type Name struct {
 	Pending *Pending `json:"pending,omitempty"`
 	// FormerSeq is the number that a store or an earlier catalogue gave the image, if the log has not seen its publish.
 	FormerSeq *uint64 `json:"former_seq,omitempty"`
+	// Promises are the moves that its publishes have yet to make, the latest for each tag.
+	Promises []Promise `json:"promises,omitempty"`
 	// Removal counts the removals up to this one, and is 0 while the name is live.
 	Removal uint64 `json:"removal,omitempty"`
 	// Released has the last restart before a sweep found no claim on the image.
@@ -71,7 +74,7 @@ type Restart struct {
 
 func newState() *State {
 	return &State{Members: map[string]Member{}, Names: map[string]Name{}, Tags: map[string]Tag{}, Hosts: map[string]Host{},
-		Provenance: map[string]store.Provenance{}}
+		Provenance: map[string]store.Provenance{}, Turns: map[string]Turn{}}
 }
 
 func (s *State) clone() *State {
@@ -79,6 +82,7 @@ func (s *State) clone() *State {
 	c.Members, c.Names, c.Tags, c.Hosts = maps.Clone(s.Members), maps.Clone(s.Names), maps.Clone(s.Tags), maps.Clone(s.Hosts)
 	c.Trash, c.History.Recent = slices.Clone(s.Trash), slices.Clone(s.History.Recent)
 	c.Provenance = maps.Clone(s.Provenance)
+	c.Turns = maps.Clone(s.Turns)
 	return &c
 }
 

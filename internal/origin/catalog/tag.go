@@ -83,34 +83,35 @@ type Tagged struct {
 
 func (s *State) tag(c Command, t Tagging) (_ []Tagged, err error) {
 	if s.repeats(t) {
-		arrival, from := s.Tags[t.Tag].arrival()
-		return []Tagged{{Tag: t.Tag, Image: s.Names[arrival.Image].Record, Was: from, Repeat: true}}, nil
+		return s.repeatTagging(c, t)
 	} else if err := s.checkCondition(t); err != nil {
 		return nil, err
 	}
 	var image store.Record
 	switch {
 	case t.Back:
-		image, err = s.undoTarget(c, t.Tag)
+		image, err = s.undoTarget(c, t)
 		if err != nil {
 			return nil, err
 		}
 	case t.Image.Name != "":
 		image, err = s.lookUp(t.Image.Name)
 		err = cmp.Or(err, t.Image.Check(image), s.checkSafe(image.Name))
-	case len(s.Tags[t.Tag]) == 0:
+	case len(s.Tags[t.Tag]) == 0 && (!s.upgraded() || s.heir(t.Tag) == ""):
 		err = fmt.Errorf("tag %s: %w", t.Tag, store.ErrNotFound)
 	}
 	if err := cmp.Or(s.checkMove(c, t.Tag, t.Image.Name), err); err != nil {
 		return nil, err
 	}
-	// A move to where the tag is counts too, since it must void any earlier command that is still on its way.
+	if t.Back {
+		s.noteRollback(t)
+	}
 	return []Tagged{s.move(t.Tag, Move{Image: image.Name, At: c.At, Back: t.Back, Newest: s.Seq, Decision: s.History.Decided})}, nil
 }
 
 // checkMove fails unless a command may point a tag at an image, or delete it if that is "".
 func (s *State) checkMove(c Command, tag, image string) error {
-	if s.Tags[tag].movedAfter(c.Began) || s.promisedAfter(tag, c.Began) {
+	if s.overtaken(c, tag) {
 		return ErrLate
 	}
 	return s.checkTag(tag, image)
@@ -134,7 +135,12 @@ func (s *State) checkTag(tag, image string) error {
 // move makes a move that has been checked. A commit that gets a tag is a release from then on.
 func (s *State) move(tag string, move Move) Tagged {
 	done := Tagged{Tag: tag, Was: s.Tags[tag].Image()}
-	s.Tags[tag] = s.Tags[tag].with(move)
+	s.voidCommands(tag)
+	if s.upgraded() && len(s.Tags[tag]) > 0 && move.Image == done.Was {
+		s.repeat(tag, move)
+	} else {
+		s.Tags[tag] = s.Tags[tag].with(move)
+	}
 	if name, known := s.Names[move.Image]; known {
 		name.Record.Commit = false
 		s.Names[move.Image], done.Image = name, name.Record
@@ -142,9 +148,10 @@ func (s *State) move(tag string, move Move) Tagged {
 	return done
 }
 
-// movedSince reports whether a tag has moved since an image was bound.
+// movedSince reports whether a tag has moved, or an operator has confirmed it, since an image was bound.
 func (s *State) movedSince(tag string, image store.Record) bool {
-	return slices.ContainsFunc(s.Tags[tag], func(m Move) bool { return max(m.Newest, s.Names[m.Image].Record.Seq) >= image.Seq })
+	return s.Turns[tag].Newest >= max(image.Seq, 1) ||
+		slices.ContainsFunc(s.Tags[tag], func(m Move) bool { return max(m.Newest, s.Names[m.Image].Record.Seq) >= image.Seq })
 }
 
 // tagsByImage gives each image's tags, sorted.

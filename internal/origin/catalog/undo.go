@@ -12,8 +12,10 @@ import (
 //
 // A command's ID covers the retries of one process. An operator who has lost the answer starts a new process, with a new ID.
 // So both moves also recognise their own result in the tag's history, and then succeed without moving the tag again.
+// Once the tag has moved on, the repeat of a plain rollback looks like a new one. So an operator's program acknowledges the result,
+// and until it has, a further rollback must name its image.
 
-// NoImage is the Tagging.If of a tag that must not point at any image.
+// NoImage is the Tagging.If of a tag that must not point at any image. With a digest, it means an image of that name.
 const NoImage = "none"
 
 // arrival returns the move that brought the tag to where it is, and the image that it left.
@@ -47,6 +49,9 @@ func (t Tag) previous() string {
 
 // matches reports whether a condition names an image, which is "" for none.
 func (s *State) matches(condition Ref, image string) bool {
+	if image == NoImage && condition.Digest == "" && s.upgraded() {
+		return false
+	}
 	return condition.Name == cmp.Or(image, NoImage) && condition.Allows(s.Names[image].Record.Digest)
 }
 
@@ -62,7 +67,34 @@ func (s *State) repeats(t Tagging) bool {
 	case t.Back:
 		return arrival.Back
 	default:
-		return cmp.Or(s.Tags[t.Image.Name].Image(), t.Image.Name) == arrival.Image && t.Image.Allows(s.Names[arrival.Image].Record.Digest)
+		return t.Target(s.Tags) == arrival.Image && t.Image.Allows(s.Names[arrival.Image].Record.Digest)
+	}
+}
+
+// repeatTagging answers a repeat. It fails if a publish has been promised the tag since, as it would once that has moved it.
+func (s *State) repeatTagging(c Command, t Tagging) ([]Tagged, error) {
+	if heir := s.heir(t.Tag); heir != "" && s.upgraded() {
+		return nil, fmt.Errorf("an earlier command has done that, and the publish of %s is now to move %s: see `swarmboot tags %[2]s`", heir, t.Tag)
+	} else if !s.overtaken(c, t.Tag) {
+		s.voidCommands(t.Tag)
+	}
+	arrival, from := s.Tags[t.Tag].arrival()
+	return []Tagged{{Tag: t.Tag, Image: s.Names[arrival.Image].Record, Was: from, Repeat: true}}, nil
+}
+
+// noteRollback remembers a rollback that names no image, until it is acknowledged or one that does follows.
+func (s *State) noteRollback(t Tagging) {
+	s.turn(t.Tag, func(turn *Turn) {
+		turn.Unanswered = 0
+		if t.If.Name == "" {
+			turn.Unanswered = s.History.Decided
+		}
+	})
+}
+
+func (s *State) acknowledge(c Command) {
+	if rollback := s.Turns[c.Answered].Unanswered; rollback > 0 && rollback <= c.Began {
+		s.turn(c.Answered, func(t *Turn) { t.Unanswered = 0 })
 	}
 }
 
@@ -71,6 +103,8 @@ func (s *State) checkCondition(t Tagging) error {
 	switch image := s.Tags[t.Tag].Image(); {
 	case t.If.Name == "" || s.matches(t.If, image):
 		return nil
+	case image == t.If.Name && t.If.Digest == "":
+		return fmt.Errorf("%s stays as it is, since it points at an image that is named %s: to mean that one, add its digest", t.Tag, image)
 	case image == t.If.Name:
 		return fmt.Errorf("%s stays as it is: %w", t.Tag, t.If.Check(s.Names[image].Record))
 	default:
@@ -80,13 +114,16 @@ func (s *State) checkCondition(t Tagging) error {
 
 // undoTarget returns the image that a tag goes back to. It never fails with ErrLate, since a command that began again would undo a
 // move that its operator has not seen.
-func (s *State) undoTarget(c Command, tag string) (store.Record, error) {
-	moves := s.Tags[tag]
+func (s *State) undoTarget(c Command, t Tagging) (store.Record, error) {
+	tag, moves := t.Tag, s.Tags[t.Tag]
 	switch {
 	case len(moves) == 0:
 		return store.Record{}, fmt.Errorf("tag %s: %w", tag, store.ErrNotFound)
-	case moves.movedAfter(c.Began) || s.promisedAfter(tag, c.Began):
+	case s.overtaken(c, tag):
 		return store.Record{}, fmt.Errorf("nothing was undone, since another command has just moved %s: see `swarmboot tags %[1]s`", tag)
+	case t.If.Name == "" && s.Turns[tag].Unanswered > 0:
+		return store.Record{}, fmt.Errorf("nothing was undone, since this may repeat an interrupted rollback, after which %s has moved: "+
+			"to undo that move too, add `--if %s`", tag, cmp.Or(moves.Image(), NoImage))
 	case moves.previous() == "":
 		return store.Record{}, fmt.Errorf("%s has no earlier image to go back to; `swarmboot untag %[1]s` deletes it", tag)
 	}
@@ -101,8 +138,13 @@ func (s *State) undoTarget(c Command, tag string) (store.Record, error) {
 func (c *Catalog) Target(t Tagging) (store.Record, error) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
+	return c.state.image(t.Target(c.state.Tags))
+}
+
+// Target names the image that a tagging would point its tag at, given the farm's tags.
+func (t Tagging) Target(tags map[string]Tag) string {
 	if t.Back {
-		return c.state.image(c.state.Tags[t.Tag].previous())
+		return tags[t.Tag].previous()
 	}
-	return c.state.lookUp(t.Image.Name)
+	return cmp.Or(tags[t.Image.Name].Image(), t.Image.Name)
 }

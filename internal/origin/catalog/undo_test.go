@@ -51,14 +51,15 @@ func TestNoRepeatUndoesASecondMove(t *testing.T) {
 
 func TestGoingBackSkipsWhatWasRolledBack(t *testing.T) {
 	f := farmWithReleases(t, 3)
-	f.do(back(""))
+	goBack := func() { f.do(back("")); f.do(Command{Answered: "latest"}) }
+	goBack()
 	f.do(binding("rc3", "latest")) // its job is run again
 	f.expectTag("latest", "rc2")
 	f.do(binding("rc4", "latest"))
-	f.do(back(""))
+	goBack()
 	f.expectTag("latest", "rc2")
 	f.do(tagging("", "latest"))
-	f.do(back(""))
+	goBack()
 	f.expectTag("latest", "rc2")
 	f.do(removal("rc1"))
 	f.expectFinalRefusal(f.begin(back("rc2")), "rc1 was removed")

@@ -23,26 +23,6 @@ const (
 	PathForget    = "/forget"     // Forgetting -> Forgotten
 )
 
-// Tagged is what became of a tag, and how many of the farm's origins answered the command.
-type Tagged struct {
-	catalog.Tagged
-	Copies  int `json:"copies"`
-	Origins int `json:"origins"`
-}
-
-// Tag moves a tag. That needs a majority of the members, and at least one origin or as many as least.
-func (c *Client) Tag(ctx context.Context, t catalog.Tagging, least int) (Tagged, error) {
-	q, err := c.convene(ctx, cmp.Or(least, 1), Purpose{Freeing: t.Image.Name == "" && !t.Back}) // a tag keeps its image from rm
-	if err != nil {
-		return Tagged{}, err
-	}
-	outcome, err := q.change(ctx, catalog.Command{Tag: &t}, nil)
-	if err != nil {
-		return Tagged{}, err
-	}
-	return Tagged{outcome.Tagged[0], q.Copies(), q.Copies() + len(c.origins) - len(q.origins)}, nil
-}
-
 // Remove retires names for good, and returns the images that they named. It removes nothing unless each name is, or was, an image's.
 func (c *Client) Remove(ctx context.Context, names []string) ([]catalog.Listing, error) {
 	q, err := c.convene(ctx, 1, Purpose{Freeing: true})

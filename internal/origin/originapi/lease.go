@@ -2,6 +2,7 @@ package originapi
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -149,26 +150,28 @@ func (c *Client) LookUp(ctx context.Context, origin, word string) (store.Record,
 	return ask[store.Record](ctx, c, origin, PathLookUp, word)
 }
 
-// Piece reads one from the first origin that has a sound copy.
+// Piece reads one from the first origin that has a sound copy. It says store.ErrNotFound only if every origin has answered.
 func (c *Client) Piece(ctx context.Context, name piece.Name) ([]byte, error) {
 	buf := piece.NewBuffer(piece.MaxStored)
 	defer piece.Recycle(buf)
+	var failures error
 	for _, origin := range c.origins {
 		body, err := c.postJSON(ctx, origin, PathPieces, []piece.Name{name})
 		if errors.Is(err, ErrRefused) { // a contributor may not read
 			return nil, errors.Join(store.ErrNotFound, fs.ErrPermission)
 		} else if err != nil {
-			return nil, err
+			failures = errors.Join(failures, err)
+			continue
 		}
 		_, stored, err := readPiece(body, (*[piece.MaxStored]byte)(buf))
 		body.Close()
 		if err == nil && piece.Sum(stored) == name {
 			return bytes.Clone(stored), nil
 		} else if err != nil && !errors.Is(err, io.EOF) {
-			return nil, c.unreachable(origin, err)
+			failures = errors.Join(failures, c.unreachable(origin, err))
 		}
 	}
-	return nil, fmt.Errorf("piece %s: %w", name, store.ErrNotFound)
+	return nil, cmp.Or(failures, fmt.Errorf("piece %s: %w", name, store.ErrNotFound))
 }
 
 // Bind puts an upload's binding in the log. It fails with ErrUnknown if it may have done so.
@@ -177,10 +180,9 @@ func (q Quorum) Bind(ctx context.Context, upload string, binding catalog.Binding
 	return q.change(ctx, catalog.Command{Bind: &binding}, func(origin string) string { return q.Lease(origin, upload).path(PathChange) })
 }
 
-// Shelve has the origins record that they hold a bound image, and tell the hosts of it.
-func (c *Client) Shelve(ctx context.Context, r store.Record) error {
+// Shelve has the origin record that it holds a bound image, and tell the hosts of it.
+func (l Lease) Shelve(ctx context.Context, r store.Record) error {
 	ctx, stop := linger(ctx) // an interrupted publish that succeeds must leave an image that can be tagged
 	defer stop()
-	_, err := each[struct{}](ctx, c, PathShelve, catalog.Ref{Name: r.Name, Digest: r.Digest.String()})
-	return err
+	return l.tell(ctx, PathShelve, catalog.Ref{Name: r.Name, Digest: r.Digest.String()})
 }

@@ -95,6 +95,16 @@ type Warming struct {
 	unchecked int // of the pending hosts, those that are done but have yet to answer the latest check
 }
 
+// Succeeded reports whether some hosts are up, and all of them are warm.
+func (w Warming) Succeeded() bool { return w.Done && w.Warm > 0 && len(w.Failed) == 0 }
+
+// WarmOwnHosts is Client.Warm for an origin, which passes the orders on by itself.
+func WarmOwnHosts(ctx context.Context, image store.Record, wait func(Warming) bool, pass func(WarmOrder) WarmProgress) (Warming, error) {
+	return warm(ctx, catalog.Ref{Name: image.Name, Digest: image.Digest.String()}, wait, func(order WarmOrder) (Warming, error) {
+		return sumUp(order, []outcome[WarmProgress]{{reply: pass(order)}})
+	})
+}
+
 // Warm gives every host an order, by way of the origins that answer. Then, for as long as wait is content with
 // the progress so far, it waits until the order is done or has come to a standstill.
 func (c *Client) Warm(ctx context.Context, image store.Record, wait func(Warming) bool) (Warming, error) {
