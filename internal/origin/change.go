@@ -93,10 +93,11 @@ func permit(key keys.Holder, c catalog.Command) (catalog.Command, error) {
 	case c.Bind != nil:
 		command.Bind = &catalog.Binding{Record: c.Bind.Record, Tags: c.Bind.Tags, Later: c.Bind.Later, Warm: c.Bind.Warm,
 			Rereaders: max(c.Bind.Rereaders, 0), Since: c.Bind.Since}
-		if store.CheckName(c.Bind.Base) == nil && key.Role != keys.Contributor {
+		if store.CheckName(c.Bind.Base) == nil {
 			command.Bind.Base = c.Bind.Base
 		}
 		record := &command.Bind.Record
+		command.Bind.Dated = record.Published
 		record.Published, record.Publisher, record.Unfinished = command.At, key.String(), false
 		if key.Role == keys.Contributor {
 			record.Commit = true // or it could push the releases out of --keep-last

@@ -30,7 +30,7 @@ func (o *Origin) giveRoll(r *http.Request, _ struct{}) (roll originapi.Roll, err
 	}
 	roll.Summary, roll.Run = o.catalog.Summary(), o.farm.run
 	roll.Up, roll.Heard = o.visits.callRoll(ctx, o.catalog.Heeding)
-	roll.Readers = o.holds.readers()
+	roll.Readers, roll.Now = o.holds.readers(), time.Now().UTC()
 	o.awaitFirstCount()
 	for _, image := range o.Images() {
 		if !image.Held {

@@ -18,7 +18,8 @@ with a new number escapes both.
 
 - A record that an earlier log may have served is claimed by every known host when it is adopted, and gets the grace. That is any record
   with a rank, and any that was in the store when the origin started or took another log.
-- A lone log that gives way to a farm's hands its hosts on.
+- A lone log that gives way to a farm's hands its hosts on. Once a host has a disk on one of its images, it is now a farm of its own,
+  and does not give way at all.
 - After `forget --lost-history`, a host that is away claims every image until it speaks, and every image gets the grace from that day.
 - Nobody notices a restore while all hosts with a later receipt are off. So if every member has restarted since some host last spoke, later
   images get the grace from that restart.

@@ -29,10 +29,14 @@
 // have lost what it heard. Nobody can tell such a restart from a harmless one. So if any came after the image was bound, the image
 // is freed only once a grace has passed since the last, in which the missing host can call.
 //
+// The order of binding is not always age: after a restore, a recovery or a join, an old image is bound anew. So an image that the log
+// has adopted from a store replaces another only if their dates agree. If an earlier log may have served it, every absent host claims
+// it. After lost history, a host that is away claims every image until it speaks.
+//
 // # Hosts
 //
-// An attach writes nothing to the log. An origin notes the host in memory before it answers, proposes such News soon afterwards,
-// and always does so before it takes part in a sweep. A sweep needs every origin.
+// An attach writes nothing to the log. An origin notes the host before it answers, on its own disk unless the log has it as present.
+// It proposes such News soon afterwards, and always before it takes part in a sweep. A sweep needs every origin.
 //
 //	present <--> silent --forget, or an ephemeral host's time is up--> no row
 //	   +--leave--> left --five minutes--> no row

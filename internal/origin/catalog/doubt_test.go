@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -154,4 +155,23 @@ func TestAProcessThatOvertakesItsOwnStatementIsNoClone(t *testing.T) {
 	if f.Arrive(unsaved) == nil {
 		t.Error("another process may speak from an old copy")
 	}
+}
+
+func TestNoSingleWrongClockMakesAnImageOld(t *testing.T) {
+	today := dated("", 0, 100).Published
+	f := newFarm(t)
+	expect := func(at time.Time, names ...string) {
+		t.Helper()
+		rule := Retention{OlderThan: 14 * day, Now: today, Newest: f.Summary().Seq}
+		if old := f.do(Command{At: at, Retire: &rule}).Retired; !slices.Equal(old.Removed, names) {
+			t.Fatalf("want %v removed, and got %v", names, old.Removed)
+		}
+	}
+	f.do(Command{Bind: &Binding{Record: dated("publisher-ahead", 0, 1), Dated: today.AddDate(9, 0, 0)}})
+	f.now = f.now.Add(15 * day)
+	f.do(Command{Bind: &Binding{Record: dated("origin-behind", 0, 70), Dated: today}})
+	f.do(Command{Bind: &Binding{Record: dated("right", 0, 100)}})
+	f.do(Command{Bind: &Binding{Record: dated("both-behind", 0, 70)}})
+	expect(today, "publisher-ahead")
+	expect(today.AddDate(1, 0, 0))
 }

@@ -31,6 +31,8 @@ type Binding struct {
 	Proposal bool `json:"proposal,omitempty"`
 	// Anew marks a proposal that an earlier log may have given to hosts.
 	Anew bool `json:"anew,omitempty"`
+	// Dated is the publisher's date, and the record has the origin's.
+	Dated time.Time `json:"dated,omitzero"`
 	// Base names the image that the publish reads in place of a backing file. Its repeat needs that until the image is safe.
 	Base string `json:"base,omitempty"`
 
@@ -68,6 +70,9 @@ func (s *State) bind(c Command, b Binding) (store.Record, []Tagged, error) {
 	before, bound := s.Names[record.Name]
 	if !bound {
 		s.setProvenance(record.Name, record.Provenance)
+	}
+	if !bound && !b.Proposal && s.upgraded() {
+		s.checkDate(b)
 	}
 	record, s.Seq = record.Bare(), max(s.Seq, record.Seq)
 	if b.Rereaders > 0 {

@@ -16,6 +16,8 @@ type Retention struct {
 	Prefix   string `json:"prefix,omitempty"` // only names that start with this count
 	// OlderThan, unless it is 0, also keeps the images that were published less than this before Command.At.
 	OlderThan time.Duration `json:"older_than,omitempty"`
+	// Now is the earliest date of the origins and the command. It takes the place of a later Command.At.
+	Now time.Time `json:"now,omitzero"`
 	// KeepTagged is how many of the images that each tag last pointed at stay, so that it can be rolled back.
 	KeepTagged int `json:"keep_tagged,omitempty"`
 	// Heard has the sorted IDs of the hosts that have just said what they use. Any other may have attached an image unheard.
@@ -44,9 +46,13 @@ func (s *State) retire(c Command, rule Retention) (old Retired, err error) {
 	}
 	old = Retired{InUse: []string{}, Tagged: []string{}}
 	roots := s.roots(rule.Reading, rule.KeepTagged)
+	now := c.At
+	if s.upgraded() && !rule.Now.IsZero() && rule.Now.Before(now) {
+		now = rule.Now
+	}
 	var unneeded []string
 	for _, record := range s.replaced(rule) {
-		if rule.OlderThan > 0 && c.At.Sub(record.Published) < rule.OlderThan {
+		if rule.OlderThan > 0 && s.age(record, now) < rule.OlderThan {
 			continue
 		}
 		spares := spares(s.Hosts, s.Names[record.Name])

@@ -27,6 +27,9 @@ type State struct {
 	Provenance map[string]store.Provenance `json:"provenance,omitempty"`
 	LabelBytes int                         `json:"label_bytes,omitempty"` // of all labels in Provenance
 
+	// Disputes is by name. It is replaced, and never changed in place.
+	Disputes map[string]Dispute `json:"disputes,omitempty"`
+
 	Seq      uint64   `json:"seq"`      // the newest image's
 	Removals uint64   `json:"removals"` // how many names have been removed
 	Trash    []string `json:"trash"`    // the removed names that are not freed, in the order of their removal

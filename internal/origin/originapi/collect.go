@@ -31,12 +31,13 @@ const (
 
 // Roll is an origin's word that it has asked its hosts what they use, and that the log has all that it has heard.
 type Roll struct {
-	catalog.Summary          // from before it asked
-	Run             string   `json:"run"`
-	Up              []string `json:"up"`      // the IDs of the hosts that are checked in
-	Heard           []string `json:"heard"`   // those of them that answered
-	Lacking         []string `json:"lacking"` // the live images that it does not hold
-	Readers         []Reader `json:"readers,omitempty"`
+	catalog.Summary           // from before it asked
+	Run             string    `json:"run"`
+	Up              []string  `json:"up"`      // the IDs of the hosts that are checked in
+	Heard           []string  `json:"heard"`   // those of them that answered
+	Lacking         []string  `json:"lacking"` // the live images that it does not hold
+	Now             time.Time `json:"now,omitzero"`
+	Readers         []Reader  `json:"readers,omitempty"`
 }
 
 // Collection asks an origin to free what the log has freed.
@@ -108,12 +109,15 @@ type collector struct {
 // callRoll returns what all origins' rolls have in common, and the origins' runs.
 func (c *collector) callRoll(ctx context.Context) (all Roll, runs []string, err error) {
 	rolls, err := askEach[Roll](ctx, c.Client, PathRoll, nil)
-	all.Seq, all.Removals = math.MaxUint64, math.MaxUint64
+	all.Seq, all.Removals, all.Now = math.MaxUint64, math.MaxUint64, time.Now().UTC()
 	for _, roll := range rolls {
 		all.Seq, all.Removals = min(all.Seq, roll.Seq), min(all.Removals, roll.Removals)
 		all.Up, all.Heard = sortedSet(all.Up, roll.Up), sortedSet(all.Heard, roll.Heard)
 		if len(runs) > 0 {
 			roll.Lacking = slices.DeleteFunc(roll.Lacking, func(name string) bool { return !slices.Contains(all.Lacking, name) })
+		}
+		if !roll.Now.IsZero() && roll.Now.Before(all.Now) {
+			all.Now = roll.Now
 		}
 		all.Readers = append(all.Readers, roll.Readers...)
 		all.Lacking, runs = roll.Lacking, append(runs, roll.Run)
@@ -148,7 +152,7 @@ func (c *collector) retire(ctx context.Context) error {
 		return err
 	}
 	roll.Readers = slices.DeleteFunc(roll.Readers, func(r Reader) bool { return r.DataOnly })
-	rule := catalog.Retention{KeepLast: c.KeepLast, OlderThan: c.OlderThan, Prefix: c.Prefix, KeepTagged: DefaultKeepTagged,
+	rule := catalog.Retention{KeepLast: c.KeepLast, OlderThan: c.OlderThan, Now: roll.Now, Prefix: c.Prefix, KeepTagged: DefaultKeepTagged,
 		Heard: roll.Heard, Newest: roll.Seq, Lacking: roll.Lacking, Reading: Reading(roll.Readers, *c.Grace)}
 	if c.KeepTagged != nil {
 		rule.KeepTagged = *c.KeepTagged
