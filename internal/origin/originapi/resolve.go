@@ -30,6 +30,9 @@ func (c *Client) SpeakFor(ledger *catalog.Ledger) { c.ledger = ledger }
 //
 // On a host's client, the image is safe from gc until Release, and after that while a VM stands on it.
 func (c *Client) Resolve(ctx context.Context, ref catalog.Ref) (Image, error) {
+	if err := c.checkKeys(ctx); err != nil {
+		return Image{}, err
+	}
 	query := Query{Name: ref.Name}
 	var before catalog.Pointer
 	if c.ledger != nil {
