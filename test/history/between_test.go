@@ -204,9 +204,9 @@ func (i *interval) kill() {
 	i.resume(-1)
 }
 
-func (i *interval) mustCollect() {
-	if !persist(i.collect) {
-		i.t.Error("gc does not work")
+func (f *farm) mustCollect() {
+	if !persist(f.collect) {
+		f.t.Error("gc does not work")
 	}
 }
 

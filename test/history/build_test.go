@@ -72,6 +72,11 @@ var (
 		// These are faults, and no bugs: a folder has its original's inodes, and a commit gives up just before it binds its name.
 		{"internal/node/identity.go", "syscall.Stat(folder,", "syscall.Stat(piece.PlantedOriginal(folder, n.path()),"},
 		{"internal/upload/transfer.go", "u.finishStreams(u.streams)", "piece.PlantedGiveUp(u.finishStreams(u.streams))"},
+		{"internal/cli/export.go", "source, err := direct.Open(", `piece.PlantedPause("export"); source, err := direct.Open(`},
+		{"internal/image/publish/publish.go", "maker := newPieceMaker(", `piece.PlantedPause("cutting"); maker := newPieceMaker(`},
+		{"internal/upload/early.go", "lent, err := e.spool.drain(", `piece.PlantedPause("sending"); lent, err := e.spool.drain(`},
+		{"internal/cli/warm.go", "return client.Warm(", `planted.PlantedPause("warming"); return client.Warm(`},
+		{"internal/cli/warm.go", "import (", `import (planted "swarmboot/internal/image/piece"`},
 		{"internal/image/piece/piece.go", "func Sum(", "func unplantedSum("},
 	}
 )

@@ -54,6 +54,7 @@ func Check(r *Record) Verdict {
 	c.names()
 	c.tags()
 	c.images()
+	c.needs()
 	c.availability()
 	c.usage()
 	return c.Verdict

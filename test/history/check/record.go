@@ -13,6 +13,7 @@ func (s Span) took() time.Duration      { return s.End - s.Start }
 
 // Record is all that was seen from outside a farm. Machines go by name.
 type Record struct {
+	Needs          []Need
 	Hosts, Origins []string
 	Witnesses      []string
 	Faults         []Fault
