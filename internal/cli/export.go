@@ -112,6 +112,9 @@ func (c *exportCommand) Run(e *env) error {
 	})
 }
 
+// refusalPatience outlasts a brief fault of an origin's device.
+const refusalPatience = 10 * time.Second
+
 // afterUpload asks again for a piece that the origins lack, once the image is safe. Unlike a guest, an export does not have them
 // pull it from an early publisher, whose link would then carry the image twice.
 type afterUpload struct {
@@ -125,7 +128,14 @@ func (s afterUpload) Get(ctx context.Context, ref piece.Ref, need piece.Need) ([
 	} else if err := s.await(); err != nil {
 		return nil, err
 	}
-	return s.Source.Get(ctx, ref, need)
+	for began := time.Now(); ; {
+		stored, err := s.Source.Get(ctx, ref, need)
+		if !errors.Is(err, direct.ErrNoCopy) {
+			return stored, err
+		} else if time.Since(began) > refusalPatience || !retry.Sleep(ctx, time.Second) {
+			return nil, retry.Later(err) // a device may recover, and a publish can repair the image
+		}
+	}
 }
 
 // awaitSafe returns once an image is safe, or has been removed.

@@ -100,7 +100,23 @@ func Write(ctx context.Context, config Config) (data int64, err error) {
 	if err != nil {
 		return 0, errors.Join(err, os.Remove(partial))
 	}
-	return data, vfs.OS.SyncDir(dir + ".")
+	if err := syncName(dir+".", config.Path); err != nil {
+		return 0, errors.Join(err, os.Remove(config.Path))
+	}
+	return data, nil
+}
+
+// syncName syncs the whole file system if the folder may be written and not listed.
+func syncName(dir, path string) error {
+	if err := vfs.OS.SyncDir(dir); !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return os.NewSyscallError("syncfs", unix.Syncfs(int(file.Fd())))
 }
 
 func fill(ctx context.Context, file *os.File, config Config) (data int64, err error) {

@@ -29,12 +29,13 @@ func (t *Table) Attach(ctx context.Context, a nodeapi.Attach) (nodeapi.Disk, err
 		return nodeapi.Disk{}, err
 	}
 	a.Asked = a.Began(time.Now())
-	early, err := t.awaitImages(ctx, wanted, a)
-	if err != nil {
-		return nodeapi.Disk{}, err
-	} else if early { // The wait so far was for the publish, so it is not part of the boot's time.
-		a.Asked = time.Now()
+	if a.Wait() == 0 || records.CheckName(a.VM) != nil || a.Resume && t.vmNamed(a.VM) != nil {
+		return t.attach(ctx, wanted, a)
 	}
+	return t.attachOnceBootable(ctx, wanted, a)
+}
+
+func (t *Table) attach(ctx context.Context, wanted []wantedDisk, a nodeapi.Attach) (nodeapi.Disk, error) {
 	caller := nodeapi.CallerOf(ctx)
 	if a.UntilExit && !caller.Process.Alive() {
 		return nodeapi.Disk{}, errors.New("the job's process has ended")

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/node/nodeapi"
@@ -90,7 +89,7 @@ func (t *Table) bind(ctx context.Context, wanted []wantedDisk, a nodeapi.Attach)
 			disks[slot] = records.Disk{Name: w.name, Size: w.size}
 			return nil
 		}
-		image, err := t.images.Resolve(ctx, w.ref, a)
+		image, err := t.resolve(ctx, w.ref, a)
 		if err != nil {
 			return err
 		}
@@ -138,7 +137,7 @@ func (t *Table) compareImage(ctx context.Context, vm string, d records.Disk, ref
 	if !a.Confirmed && (a.Resume || byName && ref.Digest != "") {
 		return d.Unsure, nil
 	}
-	now, err := t.images.Resolve(ctx, ref, a)
+	now, err := t.resolve(ctx, ref, a)
 	switch {
 	case byName && errors.Is(err, originapi.ErrRemoved) && !a.Confirmed: // a disk outlives its image's name
 		return d.Unsure, nil
@@ -191,26 +190,4 @@ func (t *Table) checkImagesRemain(ctx context.Context, r records.VM) error {
 		}
 	}
 	return nil
-}
-
-// awaitImages waits for the images of an attach to become bootable. It holds no claim on the VM, so it delays no other command.
-// It binds no image: the attach then looks each one up as usual.
-// It reports whether the attach came before one of its images.
-func (t *Table) awaitImages(ctx context.Context, wanted []wantedDisk, a nodeapi.Attach) (early bool, _ error) {
-	if a.Wait() == 0 || records.CheckName(a.VM) != nil || a.Resume && t.vmNamed(a.VM) != nil {
-		return false, nil
-	}
-	ctx, end, err := t.tasks.Begin(ctx)
-	if err != nil {
-		return false, err
-	}
-	defer end()
-	var absent atomic.Bool
-	err = eachDisk(wanted, func(_ int, w wantedDisk) error {
-		if w.blank() {
-			return nil
-		}
-		return t.images.Await(ctx, w.ref, w.image, a, func() { absent.Store(true) })
-	})
-	return absent.Load(), err
 }
