@@ -91,6 +91,7 @@ type interval struct {
 	next    *image
 	args    []string // of its publish
 	early   bool
+	rot     bool // which only an early publish lets through to the bootable stage
 	began   time.Duration
 	guest   *guest
 	reading sync.WaitGroup
@@ -101,11 +102,11 @@ type interval struct {
 }
 
 func (f *farm) openInterval(rot, early bool) *interval {
-	host, i := f.hosts[0], &interval{farm: f, early: early, next: f.newImage(1)}
+	host, i := f.hosts[0], &interval{farm: f, early: early, rot: rot, next: f.newImage(1)}
 	must.Pass(f.t, host.end(rig.Group.Stop, false)) // so that it has no copy of any piece
 	f.release(0)
 	f.mustChange(check.Command{Verb: "tag", Name: "rc0", Tag: tag})
-	hold := "rereading"
+	hold := "recorded"
 	if early {
 		i.next, hold = f.newImage(4), "offer"
 	}
@@ -135,7 +136,7 @@ func (i *interval) holdPublish(step string) {
 	}
 	source, remove := i.saveImage(i.next)
 	i.t.Cleanup(remove)
-	i.args = i.toOrigins("--to", append(source, "--name", i.next.name, "--tag", tag, fmt.Sprint("--early=", i.early))...)
+	i.args = i.toOrigins("--to", append(source, "--name", i.next.name, "--tag", tag, fmt.Sprint("--early=", i.early || i.rot))...)
 	ctx, signal := context.WithCancel(i.t.Context())
 	i.signal, i.exit = signal, make(chan int, 1)
 	go func() { i.exit <- i.publishNext(ctx) }()
@@ -156,7 +157,7 @@ func (f *farm) saveImage(image *image) (args []string, remove func()) {
 func (m *image) reader() io.Reader { return io.NewSectionReader(m.source, 0, m.source.Size()) }
 
 func (i *interval) publishNext(ctx context.Context) int {
-	_, exit := i.commandUntil(ctx, syscall.SIGKILL, check.Command{Verb: "publish", Early: i.early, Name: i.next.name, Tag: tag, Content: i.next.content, Signalled: true}, nil, i.args...)
+	_, exit := i.commandUntil(ctx, syscall.SIGKILL, check.Command{Verb: "publish", Early: i.early || i.rot, Name: i.next.name, Tag: tag, Content: i.next.content, Signalled: true}, nil, i.args...)
 	return exit
 }
 
