@@ -38,7 +38,7 @@ func (c *backupCommand) Run(e *env) error {
 	if err != nil {
 		return err
 	}
-	warnOfUnfinished(e, done.Unfinished)
+	warnOfExcused(e, done.Excused)
 	for _, folder := range done.Kept {
 		e.log.Warn("an earlier attempt has images or changes that the store now lacks, so it stays", "folder", folder)
 	}

@@ -42,7 +42,7 @@ func (c *verifyCommand) Run(e *env) error {
 	if err != nil {
 		return err
 	}
-	warnOfUnfinished(e, found.Unfinished)
+	warnOfExcused(e, found.Excused)
 	if store.Claimed(vfs.OS, c.Store) { // an origin writes a record just after it binds the name, and again if the record is lost
 		found.Unrecorded = slices.DeleteFunc(found.Unrecorded, func(damage store.Damage) bool {
 			_, err := st.Image(damage.Name)
@@ -85,8 +85,11 @@ func describeDamaged(damage store.Damage) string {
 	return damage.Name
 }
 
-func warnOfUnfinished(e *env, images []string) {
-	for _, name := range images {
+func warnOfExcused(e *env, excused beside.Excused) {
+	for _, host := range excused.Stranded {
+		e.log.Warn("a disk stands on an image that the farm has lost: publish that image again, or detach the disk", "host", host)
+	}
+	for _, name := range excused.Unfinished {
 		e.log.Warn("an early image is not checked, since its upload has not ended", "image", name)
 	}
 }

@@ -34,7 +34,7 @@ func originMetrics(m *metrics, v dashboard.View) {
 	m.counter("origin_distinct_bytes_total", "Bytes of pieces sent, each piece counted once.", v.Served.DistinctBytes)
 	m.gauge("origin_links", "Hosts' links for pieces.", v.Served.Links)
 	m.gauge("origin_problems", "Problems with the origin's disk, its catalogue, the other origins or its callers' keys.", len(v.Health.Problems))
-	m.gauge("farm_due_keys", "Keys of this origin, its hosts and the witnesses that will soon expire.", len(v.Health.DueKeys))
+	m.gauge("farm_due_keys", "Keys of this origin, its hosts, its callers and the witnesses that will soon expire.", len(v.Health.DueKeys))
 	m.gauge("origin_disk_free_bytes", "Free space on the store's disk.", v.Health.FreeBytes)
 	m.gauge("origin_store_bytes", "Space that the store's pieces take.", v.Health.StoreBytes)
 	m.gauge("origin_lacking_images", "Images that the origin has yet to copy from another.", v.Health.Lacking)

@@ -42,6 +42,7 @@ type keyRecord struct {
 
 // keyBook is what a member remembers of keys, beside the revocations in its ring.
 type keyBook struct {
+	due        dueCallers
 	changed    chan struct{} // holds a token while a save is due
 	pulled     sync.Map      // the addresses of the members that have given their revocations in this run
 	announcing sync.Mutex    // held from reading the ring's sum until the roster has it

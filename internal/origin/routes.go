@@ -123,6 +123,7 @@ func (o *Origin) guard(h handler, roles []keys.Role) http.HandlerFunc {
 		default:
 			defer o.tasks.Done()
 			o.keyBook.see(from.Holder)
+			o.keyBook.due.note(role, keys.PeerStanding(r.TLS))
 			err = h(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, from)))
 		}
 		if err != nil {

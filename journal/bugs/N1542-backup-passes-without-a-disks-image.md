@@ -18,7 +18,7 @@ Both use `Folder.Inspect`. It needs every live image, every removed one that `gc
 
 ## Cost
 
-Both commands fail while a removed image that `gc` still spares, or a disk's image, is lost on every origin. Detaching that disk and running
+Both commands fail while a removed image that `gc` still spares is lost on every origin. Detaching its disks and running
 `gc` ends that.
 
 ## Test

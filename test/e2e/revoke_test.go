@@ -16,6 +16,7 @@ import (
 	"swarmboot/internal/lab/guest"
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/synth"
+	"swarmboot/internal/origin/dashboard"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/swarm/link"
@@ -244,13 +245,18 @@ func TestRevokeRefusesLikelyMistakes(t *testing.T) {
 	o.eventually("tag busy latest") // the farm's own key still acts as a publisher
 }
 
+// issueAged writes aged.key, which is due.
+func (o operator) issueAged(role keys.Role) {
+	tomorrow := time.Now().Add(24 * time.Hour).Truncate(time.Second)
+	synctest.Test(o.t, func(t *testing.T) { // its clock says 2000, so the key is near the end of a long life
+		must.Pass(t, must.Get(must.Get(keys.Load(o.Key)).IssueTo(keys.Holder{Role: role, Label: "aged", Expires: tomorrow})).Save(o.path("aged.key")))
+	})
+}
+
 func TestAKeyWarnsAndThenExpires(t *testing.T) {
 	t.Parallel()
 	o := withTinyCaches(t, 3, 0)
-	tomorrow := time.Now().Add(24 * time.Hour).Truncate(time.Second)
-	synctest.Test(t, func(t *testing.T) { // its clock says 2000, so the key is near the end of a long life
-		must.Pass(t, must.Get(must.Get(keys.Load(o.Key)).IssueTo(keys.Holder{Role: keys.Node, Label: "aged", Expires: tomorrow})).Save(o.path("aged.key")))
-	})
+	o.issueAged(keys.Node)
 	keygen := "keygen --from " + o.Key + " --role node --label brief "
 	o.run(keygen+"--expires 90d --out renewed.key", "good until")
 	o.fails(keygen+"--expires 2020-01-01 --out x.key", 2, "has passed")
@@ -371,4 +377,17 @@ func TestCommandsLearnOfARevokedOriginFromOneThatNeverMetIt(t *testing.T) {
 			return exitCodeOf(err) == 75 && strings.Contains(err.Error(), "the other side's key spare has been revoked")
 		})
 	}
+}
+
+func TestACommandsDueKeyShowsUntilItIsRenewed(t *testing.T) {
+	t.Parallel()
+	o := operatorOf(t, rig.Config{Hosts: 1, Origins: 1}).up()
+	o.issueAged(keys.Publisher)
+	dueKeys := func() string { return fmt.Sprint(runJSON[dashboard.Farm](o, "farm").Health.DueKeys) }
+	o.eventually("images --key aged.key")
+	o.until("the farm has a due key", func() bool { return strings.Contains(dueKeys(), "aged") })
+	must.Pass(t, os.Remove(o.path("aged.key")))
+	o.issue("publisher", "aged")
+	o.eventually("images --key aged.key")
+	o.until("it has none", func() bool { return dueKeys() == "[]" })
 }

@@ -28,8 +28,7 @@ type BackedUp struct {
 	Images int    `json:"images"` // that are not removed
 	Copied int64  `json:"copied_bytes"`
 	Reused int64  `json:"reused_bytes"`
-	// Unfinished names the early images whose upload had not ended. The backup has their names, and what had arrived.
-	Unfinished []string `json:"unfinished,omitempty"`
+	Excused
 	// Kept lists the earlier attempts that have something which this backup lacks.
 	Kept []string `json:"kept,omitempty"`
 }
@@ -163,7 +162,7 @@ func (f Folder) checkWhole(ctx context.Context) (done BackedUp, flaws, err error
 	if err != nil {
 		return done, nil, err
 	}
-	flaws, done.Unfinished = found.Files, found.Unfinished
+	flaws, done.Excused = found.Files, found.Excused
 	for _, image := range found.Unrecorded { // as when its name was bound a moment before the copy
 		if err := st.Restore(image.Record); errors.Is(err, store.ErrTaken) {
 			found.Damaged = append(found.Damaged, image)

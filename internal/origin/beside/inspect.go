@@ -21,10 +21,17 @@ type Findings struct {
 	Damaged []store.Damage
 	// Unrecorded images are whole, and lack only the record that their Damage has.
 	Unrecorded []store.Damage
-	// Unfinished names the early images whose upload has not ended. No store owes their pieces.
-	Unfinished []string
+	Excused
 	// Files is what is wrong with the log and the revocations, which only another member or a backup can replace.
 	Files error
+}
+
+// Excused is what a store lacks through no fault of its own.
+type Excused struct {
+	// Unfinished names the early images whose upload has not ended.
+	Unfinished []string `json:"unfinished,omitempty"`
+	// Stranded lists the hosts that have a disk on an image which neither the log nor the store has.
+	Stranded []string `json:"stranded,omitempty"`
 }
 
 // Inspect reads the folder from its device. It is the one check of `verify` and `backup`. An origin may be at work in the folder.
@@ -35,7 +42,7 @@ func (f Folder) Inspect(ctx context.Context, st *store.Store) (Findings, error) 
 		return Findings{}, err
 	}
 	_, keysErr := f.revocations()
-	found := Findings{Unfinished: before.unfinished, Files: errors.Join(before.logErr, keysErr)}
+	found := Findings{Excused: Excused{Unfinished: before.unfinished}, Files: errors.Join(before.logErr, keysErr)}
 	found.Damaged, err = st.Verify(ctx, before.removed...)
 	if err != nil {
 		return Findings{}, err
@@ -55,9 +62,19 @@ func (f Folder) Inspect(ctx context.Context, st *store.Store) (Findings, error) 
 	}
 	after, err := f.owed(st) // a gc may have freed an image meanwhile
 	found.Damaged = slices.DeleteFunc(found.Damaged, func(damage store.Damage) bool {
+		if hosts := after.nameless[damage.Record.Digest]; len(hosts) > 0 && isAbsent(st, damage.Record.Digest) {
+			found.Stranded = append(found.Stranded, hosts...)
+			return true
+		}
 		return damage.Record.Name != "" && !after.live[damage.Name] && !slices.Contains(after.removed, damage.Record.Digest)
 	})
 	return found, err
+}
+
+// isAbsent reports whether a store has no copy of a piece, not even a damaged one.
+func isAbsent(st *store.Store, name piece.Name) bool {
+	_, err := st.Read(name)
+	return errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrDamaged)
 }
 
 // addUnrecorded reads a live image that only the log describes.
@@ -82,10 +99,11 @@ func (found *Findings) addUnrecorded(ctx context.Context, st *store.Store, recor
 
 // debts is what a store must hold at one moment.
 type debts struct {
-	live       map[string]bool       // by name, proposals included
-	unrecorded []store.Record        // those of them that have no sound record
-	removed    []piece.Name          // the digests that a disk may stand on
-	trash      map[piece.Name]string // the names of removed images that have no record
+	live       map[string]bool         // by name, proposals included
+	unrecorded []store.Record          // those of them that have no sound record
+	removed    []piece.Name            // the digests that a disk may stand on
+	trash      map[piece.Name]string   // the names of removed images that have no record
+	nameless   map[piece.Name][]string // the hosts that use each digest which the log does not keep
 	unfinished []string
 	logErr     error
 }
@@ -111,7 +129,7 @@ func (f Folder) owed(st *store.Store) (debts, error) {
 		d.live[record.Name] = true
 	}
 	spared, unheldSpared := s.Spared()
-	d.removed = s.Uses()
+	d.removed, d.nameless = s.Uses(), s.Nameless()
 	for _, record := range slices.Concat(unheld, unheldSpared) {
 		switch {
 		case s.NeverSafe(record.Name):

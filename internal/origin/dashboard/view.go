@@ -120,7 +120,7 @@ func (v View) Troubled() (hosts []Host) {
 type Health struct {
 	Problems   []string      `json:"problems,omitempty"`
 	Key        keys.Trust    `json:"key,omitzero"`
-	DueKeys    []string      `json:"due_keys,omitempty"` // its own, its hosts' and the witnesses' that will soon expire
+	DueKeys    []string      `json:"due_keys,omitempty"` // its own, its hosts', its callers' and the witnesses' that will soon expire
 	FreeBytes  int64         `json:"free_bytes"`
 	StoreBytes int64         `json:"store_bytes"`
 	Images     []string      `json:"images,omitempty"` // that it holds

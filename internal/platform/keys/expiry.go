@@ -1,6 +1,7 @@
 package keys
 
 import (
+	"crypto/tls"
 	"crypto/x509"
 	"log/slog"
 	"time"
@@ -37,8 +38,12 @@ func (s Standing) String() string {
 // Standing describes the key in use.
 func (r *Ring) Standing() Standing { return r.current().standing() }
 
-func (k *key) standing() Standing {
-	cert := k.anyCert()
+// PeerStanding describes the key of a connection's other side, after the handshake.
+func PeerStanding(state *tls.ConnectionState) Standing { return standingOf(state.PeerCertificates[0]) }
+
+func (k *key) standing() Standing { return standingOf(k.anyCert()) }
+
+func standingOf(cert *x509.Certificate) Standing {
 	holder := holderOf(cert)
 	notice := min(cert.NotAfter.Sub(cert.NotBefore)/3, longestNotice)
 	return Standing{holder.String(), holder.Expires, time.Until(cert.NotAfter) < notice}
