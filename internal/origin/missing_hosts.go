@@ -23,6 +23,9 @@ const (
 
 // rememberHosts carries the watcher's memos over restarts, and lists the hosts that have not come back. The catalogue knows which there are.
 func (o *Origin) rememberHosts(path string) {
+	if o.witness { // no host calls it
+		return
+	}
 	var saved []dashboard.Memo
 	recall := o.watcher.BeginRecall() // check-ins and lookups do not wait for the file, which is large in a large farm
 	save := func() (err error) {

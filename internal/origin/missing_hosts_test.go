@@ -94,3 +94,15 @@ func TestAnOriginThatHasLostAnotherHasAProblemButIsReady(t *testing.T) {
 	lost.start()
 	eventually(t, "the problem goes", func() bool { return len(lone.Health().Problems) == 0 })
 }
+
+func TestAWitnessMissesNoHost(t *testing.T) {
+	t.Parallel()
+	r := newFarm(t, 2, 1)
+	for number := range 2 { // by the second, the witness has had as many looks as the origins needed for the first
+		r.joined(number, r.origins[0]).leave()
+		r.origins[1].awaitMissing(number + 1)
+	}
+	if missing := r.witnesses[0].View(originapi.WatchQuery{}).Counts.Missing; missing > 0 {
+		t.Errorf("the witness, which no host calls, misses %d", missing)
+	}
+}

@@ -77,3 +77,17 @@ func TestADelayedRemovalTakesNoLaterPublish(t *testing.T) {
 	f.do(binding("other"))
 	must.Pass(t, f.log(timely).Err())
 }
+
+func TestThePlanRetiresFreedImagesThatHaveNoSoundRecord(t *testing.T) {
+	f := newFarm(t)
+	f.do(Command{Bind: &Binding{Record: recordOf("unfinished"), Rereaders: 1}})
+	f.do(binding("damaged"))
+	f.do(removal("unfinished", "damaged"))
+	if plan := f.Plan([]string{"damaged"}, nil); len(plan.Retire) > 0 {
+		t.Errorf("before the sweep, the plan retires %v", plan.Retire)
+	}
+	f.expectFreed(0, "unfinished", "damaged")
+	if plan := f.Plan([]string{"damaged"}, nil); !slices.Equal(plan.Retire, []piece.Name{recordOf("unfinished").Digest, recordOf("damaged").Digest}) {
+		t.Errorf("after the sweep, the plan retires %v", plan.Retire)
+	}
+}
