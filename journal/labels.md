@@ -63,8 +63,8 @@ The log gives a repeated ID its first outcome, but that covers only one process'
 
 `--if` likewise succeeds if the tag came to the new image from the old one, since a command must not say "failed" of a change that it has made.
 
-A command that finds that the tag has moved since it began normally begins again with a new ID. For `--back` that would undo a release which its operator never saw, so it is refused. One gap remains: if a publish comes between
-two runs of a plain `--back`, the second cannot be told from a new rollback. `--if` closes that.
+A command that finds that the tag has moved since it began normally begins again with a new ID. For `--back` that would undo a release which its operator never saw, so it is refused. If a publish comes between
+two runs of a plain `--back`, the second looks like a new rollback, so [the first acknowledges its result](bugs/X119-repeated-back-undoes-release.md).
 
 In the catalogue's simulation, pipelines now read the tag, wait, and move it on a condition or back. Half of them run twice. Each member's applying of such an entry is checked, so lost answers count too.
 The 24 seeds of CI check 1,803 undoings, 488 conditions that are met, 1,866 that fail and 967 repeats, counted once for each member that applies them. Three planted bugs each failed it: ignoring the condition, not recognising a

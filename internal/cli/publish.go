@@ -45,7 +45,7 @@ type publishCommand struct {
 	Early bool `help:"With --to: let guests boot as soon as the digest is known. Until the upload ends, their reads depend on this command. TMPDIR needs room for the new pieces."`
 	// Warm spares the first guests all fetching from the origins. It is off because it takes cache on every host, and the command
 	// waits for the slowest rack. Turn it on for a new line of images that the whole farm will boot. See journal/filling-hosts.md.
-	Warm bool `help:"With --to: have every host fetch its share meanwhile, and return when every rack holds the image."`
+	Warm bool `help:"With --to: have every host fetch its share meanwhile, and move the tags and return only when every rack holds the image."`
 }
 
 func (c *publishCommand) Run(e *env) error {

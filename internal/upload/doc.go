@@ -1,9 +1,11 @@
 // Package upload is the publisher's side of `publish --to` and `commit`. It takes pieces from package publish, sends the origins
 // those that they lack, and leads the image through its stages.
 //
-//	one stage:  send the pieces,                         reread, bind as safe
-//	two stages: send the pieces, bind as bootable,       reread, bind as safe
-//	early:      send the index,  bind as bootable, send, reread, bind as safe
+//	one stage:  send the pieces, all reread,  bind as safe,           record,             move any tags
+//	two stages: send the pieces, one rereads, bind as bootable,       record, all reread, bind as safe and move the tags
+//	early:      send the index,               bind as bootable, send, record, all reread, bind as safe and move the tags
+//
+// The first binding promises the tags. If they wait for warm hosts, the caller moves them in a further entry.
 //
 // To reread, each origin reads from its device every piece of the image that it has not just written, and mends what it can from
 // the others. In one stage it does most of that while it answers Find. A commit has one stage, since a failed one must share
@@ -12,6 +14,7 @@
 // An early upload puts its pieces in a spool on the disk, so that the link does not hold up the digest. The spool drains to the
 // origins from the start, and meanwhile lends them the pieces that hosts ask for. The origins keep those, and copy them
 // from each other once the rest has been sent. They are then offered like any piece, so only what an origin still lacks is sent again.
+// It cannot lend what it takes over from a base, so it goes in two stages if an origin lacks some of that.
 //
 // The first binding is the commit point. Any later failure is originapi.ErrUnknown, since the origins may finish by themselves.
 package upload
