@@ -50,6 +50,9 @@ func Check(r *Record) Verdict {
 	for _, j := range r.Jobs {
 		c.job(j)
 	}
+	for _, b := range r.Builds {
+		c.build(b)
+	}
 	c.peers()
 	c.names()
 	c.tags()
