@@ -62,8 +62,8 @@ that is QEMU itself or a known launcher of it. It never runs another program wit
 
 ## Committing a job's disk
 
-`run --commit` keeps the disk, runs `commit`, and discards the disk, so a death between any two steps leaves it kept. Committing while the job still
-holds the disk would have saved a step, but the node deletes a plain job's disk when `run` vanishes, and does not sync it.
+`run --commit` keeps the disk, runs `commit`, and [releases the disk](bugs/N1501-commit-publishes-next-disk.md), so a death between any two steps
+leaves it kept. Committing without the keep would have saved a step, but the node deletes a plain job's disk when `run` vanishes, and does not sync it.
 
 The first idea was to give `run` the flags of `commit`. A config file with `store` and `to` at its top would then have broken every plain `run`, and the
 deployed `[commit]` table, with the jobs' narrow key, would have needed a copy. So `run` parses a `commit` command line of its own, before the job starts.

@@ -54,6 +54,7 @@ new writer ends it.
 No protocol makes the node's answer and the command's exit one event (N1131). So a resumed disk that no process has connected to goes
 back to kept. bd3661c did that only after a restart of the node. The cost is that `attach --resume` and then `detach` no longer deletes a disk.
 The test of this rule found one more way to lose it: `run --resume`, as the retry, took the disk for an attached one and deleted it at its end.
+A connection proved too little, so since [X110](bugs/X110-looking-at-a-disk-deletes-it.md) only a write counts.
 
 ## The default time to live
 

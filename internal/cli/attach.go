@@ -97,10 +97,10 @@ func (f *diskFlags) furtherDisks() (disks []nodeapi.DiskRequest, _ error) {
 }
 
 // send asks the node for the disk. A job, or a command that waits for its image, outlasts a restart of the node, and then waits for the time that is left.
-func (f *diskFlags) send(e *env, a nodeapi.Attach) (nodeapi.Disk, error) {
+func (f *diskFlags) send(e *env, a nodeapi.Attach, unlimited bool) (nodeapi.Disk, error) {
 	a.Asked = time.Now()
 	if !a.UntilExit && f.Wait == 0 {
-		return f.node().Attach(e.ctx, a)
+		return f.ask(e.ctx, a, unlimited)
 	}
 	deadline := time.Now().Add(f.Wait)
 	return overRestart(e.ctx, e, deadline, func() (nodeapi.Disk, error) {
@@ -108,7 +108,7 @@ func (f *diskFlags) send(e *env, a nodeapi.Attach) (nodeapi.Disk, error) {
 			a.WaitSeconds = max(time.Until(deadline), time.Millisecond).Seconds()
 			a.Asked = time.Now() // An earlier try may have been waiting for the image.
 		}
-		disk, err := f.node().Attach(e.ctx, a)
+		disk, err := f.ask(e.ctx, a, unlimited)
 		if errors.Is(err, nodeapi.NodeDown) && e.ctx.Err() != nil { // The node is not at fault.
 			err = retry.Later(fmt.Errorf("stopped waiting for image %s: %w", a.Image, context.Cause(e.ctx)))
 		}
@@ -116,29 +116,52 @@ func (f *diskFlags) send(e *env, a nodeapi.Attach) (nodeapi.Disk, error) {
 	})
 }
 
-// attach completes a request from the flags, and sends it.
-func (f *diskFlags) attach(e *env, line *kong.Context, a nodeapi.Attach) (disk nodeapi.Disk, err error) {
+// complete fills in a request from the flags.
+func (f *diskFlags) complete(ctx context.Context, line *kong.Context, a nodeapi.Attach) (_ nodeapi.Attach, err error) {
 	if f.Wait < 0 || f.Wait > nodeapi.MaxWait {
-		return disk, wrongValue{fmt.Errorf("--wait: %w", nodeapi.ErrWait)}
+		return a, wrongValue{fmt.Errorf("--wait: %w", nodeapi.ErrWait)}
 	}
-	a.Owner, err = lookupOwner(e.ctx, f.SocketOwner)
+	a.Owner, err = lookupOwner(ctx, f.SocketOwner)
 	if err != nil {
-		return disk, wrongValue{fmt.Errorf("--socket-owner: %w", err)}
+		return a, wrongValue{fmt.Errorf("--socket-owner: %w", err)}
 	}
 	if err := nodeapi.CheckSize(int64(f.Size)); err != nil {
-		return disk, wrongValue{fmt.Errorf("--size: %w", err)}
+		return a, wrongValue{fmt.Errorf("--size: %w", err)}
 	}
 	a.Disks, err = f.furtherDisks()
 	if err != nil {
-		return disk, err
+		return a, err
 	}
 	a.Lifetime, err = f.lifetime(line)
 	if err != nil {
-		return disk, err
+		return a, err
 	}
 	a.Image, a.ReadOnly, a.Size, a.OverlayLimit = f.Image, f.ReadOnly, int64(f.Size), int64(f.OverlayLimit)
 	a.Resume, a.Fresh, a.Confirmed, a.StaleOK = f.Resume, f.Fresh, f.Confirmed, f.StaleOK
-	disk, err = f.send(e, a)
+	return a, nil
+}
+
+// ask makes one attempt. To the node an overlay limit of 0 asks for whichever the disk has, so unlimited refuses a disk that has one.
+func (f *diskFlags) ask(ctx context.Context, a nodeapi.Attach, unlimited bool) (nodeapi.Disk, error) {
+	if unlimited && !a.Fresh {
+		disk, err := f.node().Disk(ctx, a.VM)
+		if disk != nil && disk.OverlayLimit != 0 && disk.Job == 0 {
+			err = nodeapi.Conflict.Errorf("VM %s is already attached with an overlay limit: --fresh replaces its disk", a.VM)
+		}
+		if err != nil {
+			return nodeapi.Disk{}, err
+		}
+	}
+	return f.node().Attach(ctx, a)
+}
+
+// attach completes a request, and sends it.
+func (f *diskFlags) attach(e *env, line *kong.Context, a nodeapi.Attach) (disk nodeapi.Disk, err error) {
+	a, err = f.complete(e.ctx, line, a)
+	if err != nil {
+		return disk, err
+	}
+	disk, err = f.send(e, a, f.OverlayLimit == 0 && config.Typed(line, "overlay-limit"))
 	if err != nil {
 		return disk, err
 	}
@@ -200,7 +223,17 @@ type attachCommand struct {
 	Format string `enum:"uri,qemu,libvirt,blockdev,vhost-user,json" default:"uri" help:"What to print for each disk: ${enum}."`
 }
 
+// Validate is called by the parser.
+func (c *attachCommand) Validate(line *kong.Context) error {
+	if c.File != "" && config.Typed(line, "format") && c.Format != "json" {
+		return errors.New("--file prints the file's path, so the only --format that goes with it is json")
+	}
+	return nil
+}
+
 func (c *attachCommand) Run(e *env, line *kong.Context) error {
+	e, stop := e.untilCancelled(e.ctx)
+	defer stop()
 	socket, err := c.checkPath(e, c.VM, "--socket", c.Socket, fitsSocket)
 	if err != nil {
 		return err
@@ -208,9 +241,6 @@ func (c *attachCommand) Run(e *env, line *kong.Context) error {
 	file, err := c.checkFile(e, c.VM)
 	if err != nil {
 		return err
-	}
-	if file != "" && config.Typed(line, "format") && c.Format != "json" {
-		return wrongValue{errors.New("--file prints the file's path, so the only --format that goes with it is json")}
 	}
 	disk, err := c.attach(e, line, nodeapi.Attach{VM: c.VM, Fence: socket != ""})
 	if err != nil {

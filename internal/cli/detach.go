@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"io"
 
 	"github.com/alecthomas/kong"
@@ -17,14 +18,16 @@ type detachCommand struct {
 	ttlFlag
 }
 
-func (c *detachCommand) Run(e *env, line *kong.Context) (err error) {
-	request := nodeapi.Detach{VM: c.VM, Force: c.Force, Keep: c.Keep, Discard: c.Discard}
+func (c *detachCommand) request(line *kong.Context) (request nodeapi.Detach, err error) {
+	request = nodeapi.Detach{VM: c.VM, Force: c.Force, Keep: c.Keep, Discard: c.Discard}
 	request.Lifetime, err = c.lifetime(line)
+	return request, cmp.Or(err, request.Check())
+}
+
+func (c *detachCommand) Run(e *env, line *kong.Context) error {
+	request, err := c.request(line)
 	if err != nil {
 		return err
-	}
-	if err := request.Check(); err != nil {
-		return wrongValue{err}
 	}
 	result, err := c.node().Detach(e.ctx, request)
 	if err != nil {

@@ -5,8 +5,9 @@
 // A job has failed if its command exits with another code than 0, and also in these cases:
 //
 //   - run got HUP, INT, QUIT or TERM, or was killed. It passes those four signals, USR1 and USR2 to the command once.
+//     If HUP is ignored, as under nohup, the command gets its own process group, so that a HUP to the group of run cannot end its guest.
 //   - The command exited with 0, and 2 s later a process that it left behind still uses the disk. run then names that process and exits 1.
-//     A guest that libvirt started counts, unless the job has its own PID namespace. Other processes do not count if they are older than
+//     A guest that libvirt started counts too. Other processes do not count if they are older than
 //     the job or may only read. If nothing has read or written the disk, any newer process that has it among its arguments counts.
 //
 // Everything that the job started ends with it. Leftovers get TERM, and KILL 5 s later, or at once if run is killed. Without root, a
@@ -40,8 +41,8 @@
 // # Waiting
 //
 // A command gives up on a node that shows no sign of life for 15 s, and on any call to it but warm and commit after five minutes. A --wait
-// for an image outlasts restarts of the origins, and those of the node that take up to 15 s. A host can wait for 256 images at once.
-// `drain` warns if the origins have not heard of it within 3 s. It also works if the host's disk has failed or hangs, and then warns that a
+// for an image outlasts outages of the origins and of the node. A host can wait for 256 images at once.
+// `drain` warns if the origins have not heard of it within 3 s. It also works if the host's disk has failed or hangs, and then exits 75, since a
 // restart of the node may undo it.
 //
 // A --wait ends at once if the name has been removed or the host is drained.

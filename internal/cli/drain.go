@@ -55,7 +55,7 @@ func (c *drainCommand) Run(e *env) error {
 		return err
 	}
 	if result.Unsaved != "" {
-		e.log.Warn("the drain is not saved yet, so repeat it if the node restarts", "err", result.Unsaved)
+		return retry.Later(fmt.Errorf("the host takes no new VM, but a restart of its node may undo that, since the drain is not saved yet: %s", result.Unsaved))
 	}
 	if !result.Heard {
 		e.log.Warn("not every origin knows yet; the node tells them as soon as it can")

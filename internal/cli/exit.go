@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 )
@@ -21,7 +22,7 @@ const (
 // exitCode is the one place that turns a kind of error into an exit code.
 func exitCode(err error) int {
 	switch {
-	case retry.Worthwhile(err):
+	case retry.Worthwhile(err), errors.Is(err, originapi.ErrOtherRelease):
 		return exitRetry
 	case errors.As(err, new(wrongValue)), isAny(err, keys.ErrNoKey, keys.ErrWrongRole, nodeapi.BadRequest, syscall.ENAMETOOLONG):
 		return exitUsage

@@ -147,17 +147,15 @@ func (u *diskUsers) among(descendants []process.ID) (users []leftover) {
 func (u *diskUsers) isJobs(c clients.Client, descendants []process.ID) bool {
 	id := process.Of(c.PID)
 	anyLives := func() bool { return slices.ContainsFunc(descendants, func(id process.ID) bool { return !id.Dying() }) }
-	mayWrite := c.Role == clients.Open || c.Role == clients.Writer
 	switch {
-	case !u.sharesPIDs() || !id.Alive(): // the connection is then a descendant's, or else the node is only finishing its requests
-		return u.fresh && anyLives()
+	case !u.sharesPIDs() || !id.Alive(): // unless the node knows better, the connection is a descendant's or is only being finished
+		return u.fresh && (slices.Contains(u.disk.Guests, c.PID) || anyLives())
 	case id.Dying():
 		return false
 	case isFileServer(id): // it stands for whoever has the file open, so its own age and parent say nothing
-		return mayWrite || anyLives()
+		return c.MayWrite() || anyLives()
 	default:
-		older := id.Start != 0 && id.Start < process.Of(os.Getpid()).Start
-		return slices.ContainsFunc(descendants, id.Is) || mayWrite && !older
+		return slices.ContainsFunc(descendants, id.Is) || c.MayBeGuestOf(process.Of(os.Getpid()))
 	}
 }
 

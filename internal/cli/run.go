@@ -64,15 +64,9 @@ type runResult struct {
 func (c *runCommand) Run(e *env, line *kong.Context) error {
 	e, stop := e.untilCancelled(e.ctx)
 	defer stop()
-	if err := c.Command.check(); err != nil {
-		return err
-	}
 	vm := cmp.Or(c.VM, "run-"+strings.ToLower(rand.Text()[:8]))
-	commits, err := c.plan(line, vm, c.Data)
+	commits, err := c.check(line, vm)
 	if err != nil {
-		return err
-	}
-	if err := c.checkDisks(); err != nil {
 		return err
 	}
 	if c.Standalone {
@@ -128,6 +122,27 @@ func (c *runCommand) Run(e *env, line *kong.Context) error {
 		return exitStatus(code)
 	}
 	return err
+}
+
+// check refuses a job that could never work, and returns its commits.
+func (c *runCommand) check(line *kong.Context, vm string) (jobCommits, error) {
+	if err := cmp.Or(checkFlagsComeFirst(line), c.Command.check()); err != nil {
+		return nil, err
+	}
+	commits, err := c.plan(line, vm, c.Data)
+	return commits, cmp.Or(err, c.checkDisks())
+}
+
+// checkFlagsComeFirst refuses a flag that follows the command, and so may be meant for it. As ours, --fresh would delete a disk.
+func checkFlagsComeFirst(line *kong.Context) error {
+	begun := false
+	for _, word := range line.Path {
+		begun = begun || word.Positional != nil && word.Positional.Name == "command"
+		if begun && word.Flag != nil && !word.Resolved {
+			return wrongValue{fmt.Errorf("--%s may be the command's flag or ours: put ours first, then --, and then the command", word.Flag.Name)}
+		}
+	}
+	return nil
 }
 
 // checkDisks comes before --fresh has deleted anything. A resumed VM may have disks that no flag names, so its check waits for the node's answer.
@@ -283,14 +298,18 @@ func (c *runCommand) report(e *env, request nodeapi.Detach, trouble *troubleLog)
 	return result, err
 }
 
-// overRestart repeats a call while the node is down. Until waitEnds, a node that has held the call for a while has come back, and may restart again.
+// overRestart repeats a call while the node is down, for as long as a restart takes or until waitEnds. Until then, a node that has held
+// the call for a while has come back, and may restart again.
 func overRestart[Out any](ctx context.Context, e *env, waitEnds time.Time, call func() (Out, error)) (Out, error) {
-	down := func(err error) bool { return errors.Is(err, nodeapi.NodeDown) && !errors.Is(err, nodeapi.ErrGaveUp) }
 	out, err := call()
-	if down(err) {
-		e.log.Info("waiting for the node", "at_most", nodeapi.Timeout, "err", err)
+	deadline := time.Now().Add(nodeapi.Timeout)
+	mayReturn := func() bool {
+		return errors.Is(err, nodeapi.NodeDown) && (time.Now().Before(waitEnds) || time.Now().Before(deadline) && !errors.Is(err, nodeapi.ErrGaveUp))
 	}
-	for deadline := time.Now().Add(nodeapi.Timeout); down(err) && time.Now().Before(deadline) && retry.Sleep(ctx, redialEvery); {
+	if mayReturn() {
+		e.log.Info("waiting for the node", "at_most", max(nodeapi.Timeout, time.Until(waitEnds).Round(time.Second)), "err", err)
+	}
+	for mayReturn() && retry.Sleep(ctx, redialEvery) {
 		began := time.Now()
 		out, err = call()
 		if now := time.Now(); now.Sub(began) > time.Second && now.Before(waitEnds) {

@@ -11,6 +11,8 @@ import (
 func TestAGuestThatOutlivesItsFileSystemDoesNotGetTheDiskBack(t *testing.T) {
 	f := newFarm(t)
 	c := f.newCrashable()
+	c.config.SharedMemory = "" // a watermark would show when nothing is lost
+	c.restart()
 	disk := must.Get(c.node.disks.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc"}))
 	guest := must.Get(nbd.Dial(t.Context(), disk.URI))
 	defer guest.Close()

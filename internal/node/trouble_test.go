@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"slices"
 	"strings"
 	"syscall"
@@ -153,5 +154,32 @@ func TestAGuestThatDoesNotWaitForItsNodeIsInTrouble(t *testing.T) {
 	f.scribble(idle)
 	if !h.inTrouble(disk, nodeapi.CutOff) || h.inTrouble(idle, nodeapi.CutOff) {
 		t.Errorf("the disks are %+v", h.status().VMs)
+	}
+}
+
+func TestAWriterThatTheNodeDropsIsStillTheWriter(t *testing.T) {
+	h := newFarm(t).newHost()
+	disk := h.attach("vm", "rc")
+	conn := must.Get(net.Dial("unix", disk.Socket))
+	defer conn.Close()
+	const (
+		handshake = "\x00\x00\x00\x03IHAVEOPT\x00\x00\x00\x01\x00\x00\x00\x00"
+		write     = "\x25\x60\x95\x13\x00\x00\x00\x01a cookie\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x01x"
+	)
+	must.Get(io.WriteString(conn, handshake+write+strings.Repeat("no request", 3)))
+	_, _ = io.Copy(io.Discard, conn) // a reset is as good as an end
+	eventually(t, "the drop is over", func() bool {
+		return !slices.ContainsFunc(h.status().VMs[0].Processes, func(c clients.Client) bool { return c.Connections > 0 })
+	})
+	if left := h.status().VMs[0].Processes; len(left) != 1 || left[0].Role != clients.Writer {
+		t.Errorf("the clients are %+v", left)
+	}
+}
+
+func TestAJobWhoseSocketWasDeletedIsInTrouble(t *testing.T) {
+	h := newFarm(t).newHost()
+	must.Do(os.Remove(must.Get(h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", UntilExit: true})).Socket))
+	if ended := must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Outcome: nodeapi.JobFailed})); len(ended.Disk.Trouble) == 0 {
+		t.Error("the job heard of no trouble")
 	}
 }

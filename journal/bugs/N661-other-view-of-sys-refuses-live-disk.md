@@ -32,3 +32,10 @@ None.
 
 Taking an unknown mounting for the same one brings back [N421](N421-masked-sys-loses-writes.md), which lost writes unnoticed. A mount's
 ID differs in each namespace. Syncing every job's disk when the node stops would lengthen each upgrade, and not help after a kill.
+
+## Why the watermark does not end it
+
+[X102](X102-older-folder-is-served.md)'s watermark shows that a log is long enough. On an unsynced disk that is no proof, since its
+mark and checkpoint may have reached the device without the records before them, and opening does not read those. Serving it would
+turn a refusal at the restart into failed reads later. A proof would read the whole log at each such start, while its guest waits.
+That was weighed and not built, since the disk comes back whole once the node sees `/sys`.

@@ -17,13 +17,19 @@ of a guest that had flushed everything, so nothing on that file system can tell 
 
 ## Test
 
-`test/known/n806-*.sh` is expected to fail.
+`test/known/fixed/n806-*.sh`.
 
 ## Tried or weighed, and dropped
 
-No fix was built.
+At first no fix was built.
 
 - A synced note before the first write after each flush would be exact for a guest that has flushed. It adds a wait for the device to every
   such write, and a guest with unflushed writes would still be refused.
 - A second receipt in `/run` adds a file operation to every write, and is gone in a new container.
 - Undoing N290 gives a wrong answer where this gives an error.
+
+## The fix: a watermark
+
+[X102](X102-older-folder-is-served.md)'s watermark shows exactly whether anything is missing, so a receipt of another mounting no
+longer refuses a whole disk. It counts only if it is past the receipt's start: a run in between that kept no watermark would have
+left a later receipt. The script is now in `test/known/fixed`.

@@ -45,3 +45,9 @@ None.
   needs the disk.
 - Handing open connections to the next node would need systemd and all of each connection's state, and would not cover a crash. It
   was not built.
+
+## What the node can do
+
+It cannot make a hypervisor dial again, and a killed process cannot hand over half-read requests. Since
+[N1503](N1503-commit-after-guest-lost-its-node.md) such a guest's disk has the trouble `cut_off`, so its job says so and is not
+committed. That also covers a QEMU that hangs as in N99, if it never speaks again.

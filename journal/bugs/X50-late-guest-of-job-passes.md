@@ -19,3 +19,10 @@ None. Failing every job with a leftover would fail those with a watchdog or an a
 ## Test
 
 `test/known/x50-late-guest-of-job-passes.sh`.
+
+## Why no rule is right
+
+Take `(sleep 600; qemu ...) &` and `(sleep 600; kill $guest) &`. For ten minutes both make the same system calls, and they differ
+only in a script's text that has not run. `run` must answer before then, so it gives both one verdict. Passing both is this bug, and
+failing both is [X122](X122-watchdog-fails-idle-job.md). It fails them if no guest has used the disk, where a late guest is the
+likelier, and passes them otherwise.

@@ -26,3 +26,9 @@ The tests in `internal/node/unsynced_test.go` show that the disk is never served
 ## Cost
 
 None.
+
+## Why it stays
+
+After a power loss the job is dead, and its end would have deleted the disk, so no reader can miss a write. After a new mounting the
+job gets errors and the trouble `refused`, and never old bytes. A job whose disk could be published or kept has a synced one.
+Syncing the rest would slow every job's flushes, and spare only a job whose host's file system is unmounted under it.

@@ -208,6 +208,7 @@ func TestAJobIsJudgedByTheUsersOfItsFile(t *testing.T) {
 		if got := o.runJob(flags+" --file disk", "sh", "-c", `exec 3<disk; head -c1 <&3 >/dev/null; sleep 600 &`); got.ExitCode != 1 {
 			t.Errorf("with %s, a job that left its file open gave %+v", flags, got)
 		}
+		o.eventually("detach vm")
 	}
 }
 
@@ -310,7 +311,8 @@ func TestFilesFollowTheTableOfADisksLife(t *testing.T) {
 		{"attach" + request, 1, written, false},
 		{"attach --resume" + request, 0, written, false},
 		{"attach --fresh" + request, 75, clean, false},
-		{"run --resume" + request + " -- grep -q w disk.data", 75, gone, false},
+		{"run --resume" + request + " -- grep -q w disk.data", 75, written, false},
+		{"run --resume" + request + " -- dd if=/dev/zero of=disk count=1 conv=notrunc,fsync", 75, gone, true},
 		{"detach vm", 75, gone, false},
 		{"detach vm --keep", 75, gone, true},
 		{"detach vm --discard", 75, gone, false},

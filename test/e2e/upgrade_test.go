@@ -137,7 +137,7 @@ func TestAnUpgradeUnderGuests(t *testing.T) {
 				u.install(host.Only())
 				u.works()
 			}
-			u.fails("publish rc.raw --name early", 1, "upgrade")
+			u.fails("publish rc.raw --name early", 75, "upgrade")
 			u.until("a refusal names the older origin", func() bool { // it does not wait long for that one's answer
 				_, err := u.try("tag rc stable")
 				return exitCodeOf(err) == 75 && strings.Contains(err.Error(), "upgrade the older one")

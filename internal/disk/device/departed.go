@@ -60,7 +60,13 @@ func (s *Session) DoneWriting() { s.writers.drop(s) }
 // awaitDeparted comes before each change, which has passed Check. A client that gives up on a connection repeats its unanswered changes
 // on another, and the first attempt at one must not land after later ones have been acknowledged.
 func (s *Session) awaitDeparted() error {
-	for _, other := range s.writers.departed(s) {
+	departed := s.writers.departed(s)
+	if len(departed) == 0 {
+		return nil
+	}
+	began := s.now()
+	defer func() { s.config.OnTurn(s.now() - began) }()
+	for _, other := range departed {
 		if other.pass.Claim() != nil { // s has claimed the disk, so this only asks whether the other may write too
 			continue
 		}

@@ -47,6 +47,8 @@ type Pass interface {
 	MayWrite() error
 	// Follow is called after the handshake, with a test for whether the client has gone. That may be used until Leave.
 	Follow(presence func() Presence)
+	// Drop comes before Leave if the device has ended a served connection, whose client may still count on the disk.
+	Drop()
 	// Leave is called once no request is in progress. served says whether the handshake was completed.
 	Leave(served bool)
 }
@@ -57,6 +59,7 @@ func (freePass) ReadOnly() bool         { return false }
 func (freePass) Claim() error           { return nil }
 func (freePass) MayWrite() error        { return nil }
 func (freePass) Follow(func() Presence) {}
+func (freePass) Drop()                  {}
 func (freePass) Leave(bool)             {}
 
 // Config describes a device. Only Disk is needed.
@@ -72,6 +75,8 @@ type Config struct {
 	OnDrop func(cause error, served bool)
 	// OnRefusal hears of each change that its Pass refuses, concurrently, before the client does.
 	OnRefusal func(cause error)
+	// OnTurn hears how long a change has taken that waited behind others, concurrently.
+	OnTurn func(took time.Duration)
 	// Admit says what a client may do, before its handshake. An error turns it away, and net.ErrClosed does so quietly.
 	Admit func(ctx context.Context, peer net.Conn) (Pass, error)
 	// Budget is shared with the host's other devices. If nil, this one has a small one of its own.
@@ -106,6 +111,9 @@ func New(c Config) *Device {
 	}
 	if c.OnRefusal == nil {
 		c.OnRefusal = func(error) {}
+	}
+	if c.OnTurn == nil {
+		c.OnTurn = func(time.Duration) {}
 	}
 	return &Device{config: c, created: time.Now(),
 		writers: writers{all: map[*Session]*writer{}}, warnings: rate.Sometimes{First: 10, Interval: time.Second}}

@@ -95,11 +95,16 @@ func (s *Server) serve(peer net.Conn) {
 	if err == nil {
 		err = c.Run()
 		session.DoneWriting()
-		session.pass.Leave(true)
 	}
 	if err != nil && !IsDeparture(err) && s.ctx.Err() == nil {
 		s.device.warn("dropped a client", "protocol", s.frontEnd.Name, "err", err)
 		s.device.config.OnDrop(err, c != nil)
+		if c != nil {
+			session.pass.Drop()
+		}
+	}
+	if c != nil {
+		session.pass.Leave(true)
 	}
 	s.device.clients.Add(-1) // first: a client that said goodbye and sees the end is not counted
 	session.End()

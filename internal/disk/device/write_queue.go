@@ -1,6 +1,9 @@
 package device
 
-import "sync"
+import (
+	"sync"
+	"time"
+)
 
 // batchBytes bounds the writes that are acknowledged together. A larger batch would let a client's queue run dry.
 const batchBytes = 32 << 10
@@ -23,6 +26,8 @@ type QueuedWrite struct {
 	// Reply answers it, with a failure if Do had one or the write could not be acknowledged. After the batch's last, the replies must leave.
 	// It must not wait for the client to take them.
 	Reply func(unacknowledged error, last bool)
+
+	queued time.Duration
 }
 
 // writeQueue does a session's writes in order on one goroutine, which runs only while there are any. A disk takes one write
@@ -35,6 +40,7 @@ type writeQueue struct {
 
 // QueueWrite never blocks.
 func (s *Session) QueueWrite(write QueuedWrite) {
+	write.queued = s.now()
 	q := &s.writes
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -66,6 +72,7 @@ func (s *Session) doBatch(batch []QueuedWrite) {
 	for i, write := range batch {
 		staged[i] = write.Do()
 	}
+	s.config.OnTurn(s.now() - batch[0].queued)
 	disk, due := s.config.Disk.(Batcher)
 	for i, write := range batch {
 		var err error

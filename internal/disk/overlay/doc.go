@@ -16,7 +16,8 @@
 //
 // The receipt and the mark protect no data. They let Open tell a log that has lost records from one that a power loss has cut short.
 // Open drops a torn tail only if no flush covered it, and no receipt from this boot and mounting does. Otherwise it fails,
-// and destroys nothing. It also fails if the file system crashed and was mounted again under a client that may come back.
+// and destroys nothing. Both can go back with the log, so under a client that may come back it also fails if the log is short of
+// Options.Watermark, or if the file system was mounted again and there is no watermark.
 //
 // # States of an overlay
 //

@@ -63,6 +63,7 @@ func (d *Disk) syncMark() error {
 	if err := d.mark.Sync(); err != nil {
 		return d.failedSync(err)
 	}
+	d.raiseWatermark(d.durable.Load())
 	d.marked.Store(d.durable.Load())
 	return nil
 }

@@ -52,6 +52,10 @@ type Options struct {
 
 	// InUse says that a client from before this Open may come back, and counts on every write that was acknowledged to it.
 	InUse bool
+
+	// Watermark is how far the log has been acknowledged or flushed since the host started. It must lie in memory that outlasts the
+	// process, and is not of the overlay's file system. With InUse, Open refuses a log that is shorter. nil = none
+	Watermark *atomic.Int64
 }
 
 // Disk is an open overlay, safe for concurrent use. No lock is held while the base is read.
@@ -67,7 +71,9 @@ type Disk struct {
 	salt           salt
 	policy         policy
 	inherited      int64 // the start of the last segment that Open found, or -1
-	writeThrough   bool  // every change is flushed, since no receipt could show that its file system had lost one
+	watermark      *atomic.Int64
+	wentBack       bool
+	writeThrough   bool // every change is flushed, since no receipt could show that its file system had lost one
 
 	wake, stop chan struct{}
 	background sync.WaitGroup
@@ -153,12 +159,13 @@ func random() uint64 {
 func Open(disk vfs.FS, dir string, base Base, o Options) (*Disk, error) {
 	p := newPolicy(o.Limit)
 	p.budget, p.room, p.reserve, p.log, p.unsynced, p.inUse = o.Budget, o.Room, o.Reserve, o.Log, o.Unsynced, o.InUse
+	p.watermark = o.Watermark
 	return open(disk, dir, base, o.Size, p)
 }
 
 func open(disk vfs.FS, dir string, base Base, size int64, p policy) (*Disk, error) {
 	d := &Disk{
-		fs: disk, device: disk, dir: dir, base: base, size: cmp.Or(size, base.Size()), baseSize: base.Size(), policy: p,
+		fs: disk, device: disk, dir: dir, base: base, size: cmp.Or(size, base.Size()), baseSize: base.Size(), policy: p, watermark: cmp.Or(p.watermark, new(atomic.Int64)),
 		wake: make(chan struct{}, 1), stop: make(chan struct{}), revision: random(), inherited: -1, readers: semaphore.NewWeighted(readersOfOne),
 	}
 	if d.size < d.baseSize || d.size > maxPosition {

@@ -3,6 +3,7 @@ package overlay
 import (
 	"log/slog"
 	"math"
+	"sync/atomic"
 	"time"
 )
 
@@ -24,6 +25,7 @@ type policy struct {
 	log         *slog.Logger             // nil until open gives it one
 	unsynced    bool
 	inUse       bool
+	watermark   *atomic.Int64 // may be nil
 	limit       int64         // bytes on disk; 0 = none
 	segmentSize int64         // a segment this long takes no more records
 	recordSize  int64         // the most data in one record; a multiple of chunkSize

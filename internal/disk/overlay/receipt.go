@@ -26,7 +26,8 @@ var errOutlived = errors.New("its file system was mounted anew before it had bee
 	"Stop the guest, and run `attach --resume`")
 
 // findReceipts returns the position that the log must reach. A receipt from another boot says nothing. One from another
-// mounting may have gone back with the log, as in a power loss, so it says only that a guest who has outlived that cannot go on.
+// mounting may have gone back with the log, as in a power loss, so it says only that a guest who has outlived that cannot go on,
+// unless the watermark shows that nothing is missing.
 func (d *Disk) findReceipts() (acknowledged int64, err error) {
 	const unknown = "boot="
 	thisBoot, thisMounting := unknown+d.fs.Boot(), "mounting="+d.fs.Mounting(d.dir)
@@ -46,6 +47,7 @@ func (d *Disk) findReceipts() (acknowledged int64, err error) {
 		}
 		switch {
 		case !sameBoot:
+		case mounting != thisMounting && start < d.watermark.Load(): // the run that made it kept the watermark, which is exact
 		case mounting != thisMounting && d.policy.inUse && d.fs.HidesMounting(d.dir):
 			return 0, vfs.ErrMountingHidden
 		case mounting != thisMounting && d.policy.inUse:

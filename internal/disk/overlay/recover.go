@@ -64,9 +64,14 @@ func (d *Disk) recover() error {
 	if d.end < acknowledged {
 		return errLostUnflushed(acknowledged, d.end, stop)
 	}
+	d.wentBack = d.end < d.watermark.Load()
+	if d.wentBack && d.policy.inUse {
+		return errWentBack
+	}
 	if err := d.settle(starts, durable); err != nil {
 		return err
 	}
+	d.watermark.Store(d.end)
 	if version != formatVersion {
 		_ = d.saveCheckpoint() // on a full disk, a later checkpoint brings the new version
 	}

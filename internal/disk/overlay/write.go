@@ -155,6 +155,9 @@ func (d *Disk) receiptFor(size int64) error {
 		d.unreceipted.Store(d.end + size)
 		return nil
 	}
+	if err == nil {
+		d.raiseWatermark(d.end + size)
+	}
 	return err
 }
 

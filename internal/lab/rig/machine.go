@@ -203,10 +203,14 @@ func (m *Machine) awaitPause() {
 
 // removeSeal deletes what a killed node has left outside its folder for its next run.
 func (m *Machine) removeSeal() error {
+	left, err := filepath.Glob(records.WatermarkPrefix(records.SharedMemory, m.Data) + "*")
 	if run := records.LastRun(vfs.OS, m.Data); run.Seal != "" {
-		return os.RemoveAll(run.SealPath(records.SharedMemory))
+		left = append(left, run.SealPath(records.SharedMemory))
 	}
-	return nil
+	for _, path := range left {
+		err = errors.Join(err, os.RemoveAll(path))
+	}
+	return err
 }
 
 func (m *Machine) end(sig syscall.Signal) error {

@@ -62,6 +62,13 @@ func (m *Meter) AddDrop(cause error, served bool) {
 	}
 }
 
+// AddWait counts a write's time with its wait behind other writes, which Write does not see.
+func (m *Meter) AddWait(took time.Duration) {
+	m.writes.mu.Lock()
+	defer m.writes.mu.Unlock()
+	m.writes.longest = max(m.writes.longest, took)
+}
+
 // AddRefusal tells of a write that was refused. The host is sound, so no figure counts it.
 func (m *Meter) AddRefusal(cause error) {
 	m.tell(nodeapi.FailedWrites, "a write of the guest was refused", cause)

@@ -35,10 +35,21 @@ type Client struct {
 	Connections int `json:"connections"`
 }
 
+// MayBeGuestOf reports whether a client that a job did not start may be its guest all the same, as one that libvirt started is.
+// An onlooker cannot write, or is older than the job. It needs the node's PID namespace.
+func (c Client) MayBeGuestOf(job process.ID) bool {
+	id := process.Of(c.PID)
+	return c.MayWrite() && (id.Start == 0 || id.Start >= job.Start) && id.Alive() && !id.Dying()
+}
+
+// MayWrite reports whether it is the writer, or can become that.
+func (c Client) MayWrite() bool { return c.Role == Open || c.Role == Writer }
+
 type client struct {
 	marker
-	passes []*Pass // one for each connection
-	cutOff bool    // an earlier run of the node dropped its connection, and it has not reconnected and hung up since
+	passes  []*Pass // one for each connection
+	cutOff  bool    // the node or an earlier run of it dropped its connection, and it has not reconnected and hung up since
+	cutFrom uint64  // the disks to which that applies, as in marker
 }
 
 // Set is the clients of one disk.
@@ -72,7 +83,7 @@ func Load(disk vfs.FS, dir string, past Past, v1Namespace uint64, log *slog.Logg
 		if m.id.OutOfSight() {
 			s.doubt.unseen = append(s.doubt.unseen, m)
 		} else {
-			s.clients = append(s.clients, &client{marker: m, cutOff: true})
+			s.clients = append(s.clients, &client{marker: m, cutOff: true, cutFrom: m.disks})
 		}
 	}
 	if err != nil || len(s.doubt.unseen) > 0 {
@@ -286,7 +297,7 @@ func (s *Set) admit(id process.ID, asReader bool) *Pass {
 		if !asReader && slices.ContainsFunc(s.clients, (*client).goneUndecided) {
 			return nil
 		}
-		c := &client{marker: marker{id, Open}}
+		c := &client{marker: marker{id: id, role: Open}}
 		if slices.ContainsFunc(s.clients, func(c *client) bool { return c.role == Writer }) {
 			if !asReader {
 				return nil
@@ -328,10 +339,14 @@ func (s *Set) marked(m marker) bool {
 // noteMarker needs s.mu.
 func (s *Set) noteMarker(m marker) { s.note(func() { s.folder.add(m.name(), m.role) }) }
 
-// setRole needs s.mu.
-func (s *Set) setRole(c *client, role Role) {
+// remark gives a client a role, and brings the disks in its marker up to date. It needs s.mu.
+func (s *Set) remark(c *client, role Role) {
 	old := c.marker
-	c.role = role
-	next := c.marker
-	s.note(func() { s.folder.replace(old.name(), next) })
+	c.role, c.disks = role, c.cutFrom
+	for _, p := range c.passes {
+		c.disks |= p.disk
+	}
+	if next := c.marker; next != old {
+		s.note(func() { s.folder.replace(old.name(), next) })
+	}
 }

@@ -6,7 +6,7 @@
 // A client is in one of two states:
 //
 //	connected  It has a connection. It stops being a client when it closes its last.
-//	cut off    The node stopped or died under it. It stays a client until it exits, or reconnects and hangs up,
+//	cut off    The node dropped it, or stopped or died under it. It stays a client until it exits, or reconnects to each disk and hangs up,
 //	           because QEMU reconnects only when its guest next needs the disk.
 //
 // Each client also has a [Role], which changes at most once:

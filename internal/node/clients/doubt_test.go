@@ -66,7 +66,7 @@ func TestAWriterOfAnotherNamespaceIsInDoubtAndKeepsNobodyOut(t *testing.T) {
 	old, end := spawn(t)
 	end() // its PID means nothing here
 	old.Namespace++
-	must.Pass(t, create(disk, "/clients/"+marker{old, Writer}.name()))
+	must.Pass(t, create(disk, "/clients/"+marker{id: old, role: Writer}.name()))
 	s := load(disk)
 	if wantClients(t, s); !s.InDoubt() || !s.MayHaveUnseenWriter() || !load(disk).InDoubt() {
 		t.Fatal("the writer is forgotten")

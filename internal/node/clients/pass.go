@@ -16,8 +16,25 @@ type Pass struct {
 	client   *client
 	readOnly bool
 	wrote    atomic.Bool
+	disk     uint64                 // its bit in the marker; guarded by set.mu
 	claimed  bool                   // it has asked to write; guarded by set.mu
+	dropped  bool                   // the node has ended it; guarded by set.mu
 	presence func() device.Presence // nil during the handshake; guarded by set.mu
+}
+
+// SetSlot says to which of a VM's several disks the connection is. A client that is cut off must come back to each.
+func (p *Pass) SetSlot(slot int) {
+	p.set.mu.Lock()
+	defer p.set.unlockAndAwaitNotes()
+	p.disk = 1 << slot
+	p.remark()
+}
+
+// remark needs set.mu.
+func (p *Pass) remark() {
+	if !p.set.closed && slices.Contains(p.set.clients, p.client) {
+		p.set.remark(p.client, p.client.role)
+	}
 }
 
 // Follow lets the set see that the peer has hung up, while its last requests are still under way.
@@ -67,14 +84,22 @@ func (p *Pass) claim() Role {
 		s.prune()
 		for _, other := range s.clients { // bar the others first, so that a crash leaves no open client beside a writer
 			if other != p.client && other.role == Open {
-				s.setRole(other, Barred)
+				s.remark(other, Barred)
 			}
 		}
-		s.setRole(p.client, Writer)
+		s.remark(p.client, Writer)
 		s.note(s.folder.sync)
 		s.endDoubt()
 	}
 	return p.client.role
+}
+
+// Drop keeps the process a client, as a restart of the node would.
+func (p *Pass) Drop() {
+	p.set.mu.Lock()
+	defer p.set.mu.Unlock()
+	p.dropped, p.client.cutOff = true, true
+	p.client.cutFrom |= p.disk
 }
 
 // Leave ends the connection. One that was never served is only an attempt, after which the process may try again.
@@ -83,7 +108,11 @@ func (p *Pass) Leave(served bool) {
 	defer p.set.unlockAndAwaitNotes()
 	p.client.passes = slices.DeleteFunc(p.client.passes, func(other *Pass) bool { return other == p })
 	for _, c := range p.set.clients { // a sick disk may have left two markers of one process
-		c.cutOff = c.cutOff && (!served || c.id.PID != p.client.id.PID)
+		if served && !p.dropped && c.id.PID == p.client.id.PID {
+			c.cutFrom &^= p.disk
+			c.cutOff = c.cutFrom != 0
+		}
 	}
 	p.set.prune()
+	p.remark()
 }

@@ -69,3 +69,25 @@ func TestAWriterThatHasGoneMayHaveLeftAWriteOnAnyConnection(t *testing.T) {
 		t.Errorf("it counts as writing while it reads: %v; once it has gone: %v; after its last request: %v", whileOpen, whileClosed, s.Writing())
 	}
 }
+
+func TestAClientThatWasCutOffMustComeBackToEachDiskThatItHad(t *testing.T) {
+	guest, _ := spawn(t)
+	files := crashfs.New(1)
+	s := load(files)
+	connect := func(slot int) *Pass {
+		pass := admitNow(s, guest)
+		pass.SetSlot(slot)
+		return pass
+	}
+	connect(0)
+	connect(1)
+	connect(2).Leave(true)
+	for _, slot := range []int{1, 2} {
+		s.Close()
+		s = load(files)
+		connect(slot).Leave(true)
+		wantClients(t, s, Client{PID: guest.PID, Role: Open})
+	}
+	connect(0).Leave(true)
+	wantClients(t, s)
+}

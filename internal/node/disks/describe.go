@@ -39,11 +39,12 @@ func (t *Table) Names() (names []string) {
 	return names
 }
 
-// Guests names the VMs whose disks are not kept. One whose record cannot be read counts only while a process may be waiting for it.
+// Guests names the VMs whose disks are not kept, or are being committed by their jobs.
+// One whose record cannot be read counts only while a process may be waiting for it.
 func (t *Table) Guests() []string {
 	names := []string{}
 	for _, v := range t.allVMs() {
-		if !v.record.Kept && (!v.unread || len(v.clients.List()) > 0) {
+		if (!v.record.Kept || v.record.Commit != nil) && (!v.unread || len(v.clients.List()) > 0) {
 			names = append(names, v.record.Name)
 		}
 	}
@@ -88,6 +89,9 @@ func (t *Table) describe(v *vm) nodeapi.Disk {
 	}
 	for _, client := range disk.Processes {
 		disk.Clients += max(client.Connections, 1)
+		if r.Job != nil && client.MayBeGuestOf(r.Job.Process) {
+			disk.Guests = append(disk.Guests, client.PID)
+		}
 	}
 	if v.refused != nil && !v.detaching() {
 		disk.Refused = v.refused.Error()

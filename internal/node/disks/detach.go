@@ -28,6 +28,7 @@ func (t *Table) Detach(ctx context.Context, d nodeapi.Detach) (nodeapi.Detached,
 				return out, err
 			}
 			handIn := v.boot.LastHandIn()
+			v.noteLostSocket()
 			out.Disk = new(t.describe(v))
 			fromJob := out.Disk.Job != 0 && d.Outcome == ""
 			taken := fromJob && d.Force && out.Disk.Clients > 0

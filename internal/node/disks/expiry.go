@@ -104,7 +104,7 @@ func (t *Table) CatchUp(name string) error {
 		}
 		if !v.expired() || !v.clients.CloseIfUnused(time.Now().Add(-v.record.TTL)) {
 			v.clients.NoteAgain()
-			return v, v.sockets.renew()
+			return v, v.renewSockets()
 		}
 		if v.unclaimed() {
 			return t.renewed(t.fallBack(v, v.recordAfter(v.record.KeepAgain()))), nil

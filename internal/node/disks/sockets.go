@@ -51,9 +51,7 @@ type sockets []*datadir.Listener
 func (t *Table) listen(record records.VM) (s sockets, err error) {
 	open := func(path string) (*datadir.Listener, error) {
 		return datadir.ListenRenewably(path, func() (net.Listener, error) {
-			return t.config.Sockets.Listen(path, func() (net.Listener, error) {
-				return t.dir.Listen(path, cmp.Or(record.Owner, t.config.Controllers))
-			})
+			return t.config.Sockets.Listen(path, func() (net.Listener, error) { return t.listenAt(path, record) })
 		})
 	}
 	for slot := range record.All() {
@@ -67,6 +65,18 @@ func (t *Table) listen(record records.VM) (s sockets, err error) {
 		}
 	}
 	return s, nil
+}
+
+// listenAt lets in a disk's user too, who must be able to commit it even if its socket has another owner.
+func (t *Table) listenAt(path string, record records.VM) (net.Listener, error) {
+	if record.Owner == nil || record.User == nil || *record.User == 0 || *record.User == record.Owner.UID {
+		return t.dir.Listen(path, cmp.Or(record.Owner, t.config.Controllers))
+	}
+	listener, err := t.dir.Listen(path, &nodeapi.Owner{UID: -1, GID: -1})
+	if err != nil {
+		return nil, err
+	}
+	return nodeapi.Share(listener, path, *record.Owner, *record.User, t.log.With("vm", record.Name))
 }
 
 // lost reports whether someone has deleted a socket's file.

@@ -167,6 +167,7 @@ func (t *Table) discard(v *vm) error {
 		return retry.Later(fmt.Errorf("deleting the disk of VM %s: %w", name, err))
 	}
 	v.clients.Forget()
+	t.dropWatermark(v.record)
 	t.setVM(name, nil)
 	return nil
 }

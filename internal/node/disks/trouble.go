@@ -54,6 +54,18 @@ func (v *vm) noteStall() {
 	}
 }
 
+// renewSockets makes any deleted socket again. A guest may have failed to connect meanwhile, which leaves the disk as it was.
+func (v *vm) renewSockets() error {
+	v.noteLostSocket()
+	return v.sockets.renew()
+}
+
+func (v *vm) noteLostSocket() {
+	if v.record.Job != nil && v.sockets.lost() {
+		v.ledger.Note(nodeapi.Trouble{Kind: nodeapi.Stall, Message: "a socket of the disk was deleted, so for a while no guest could connect"})
+	}
+}
+
 // secure has a changed ledger saved, without waiting for the device. If the node ends first, its next run finds the seal blemished or broken.
 func (t *Table) secure(l *ledger.Ledger) {
 	if l.Owed() {

@@ -39,10 +39,11 @@ type vm struct {
 	cutOff  time.Time         // when its guest lost the node; set only on the copy that is about to be served
 	refused error             // if set, the fields below are nil
 
-	sockets sockets
-	boot    *boot.Boot
-	disk    *overlay.Disk
-	server  io.Closer
+	sockets   sockets
+	boot      *boot.Boot
+	disk      *overlay.Disk
+	watermark *records.Watermark
+	server    io.Closer
 }
 
 // findVMs reads the VMs' records and opens their sockets.
@@ -183,11 +184,8 @@ func (t *Table) restore(v *vm) *vm {
 
 // serve builds a disk's layers. It closes the sockets and the boot if it fails.
 func (t *Table) serve(v *vm, b *boot.Boot) (*vm, error) {
-	record, base := v.record, b.Base()
-	disk, err := overlay.Open(t.guestFiles(), t.folders.Overlay(record.Name), base, overlay.Options{
-		Size: max(record.Size, base.Size()), Limit: record.OverlayLimit, Unsynced: record.Unsynced(), InUse: len(v.clients.List()) > 0 || v.clients.MayHaveUnseenWriter(),
-		Budget: t.overlays, Room: t.dir.GuestRoom, Reserve: t.dir.VMReserve.DoForGuest, Log: t.log.With("vm", record.Name),
-	})
+	record := v.record
+	disk, watermark, err := t.openOverlay(v, b.Base())
 	if err != nil {
 		v.sockets.Close()
 		b.Close()
@@ -201,27 +199,27 @@ func (t *Table) serve(v *vm, b *boot.Boot) (*vm, error) {
 		}
 	}
 	away := time.Since(later(t.last.ended, record.Since())) // the longest for which a guest can have done without the disk
-	admit := func(ctx context.Context, peer net.Conn) (device.Pass, error) {
-		connected()
-		return t.admit(ctx, v, peer, b.Meter, away)
-	}
 	var devices []*device.Device
 	for slot, d := range record.All() {
+		admit := func(ctx context.Context, peer net.Conn) (device.Pass, error) {
+			connected()
+			return t.admit(ctx, v, slot, peer, b.Meter, away)
+		}
 		devices = append(devices, device.New(device.Config{
 			Name: nodeapi.ExportName(record.Name, d.Name), Disk: b.Meter.Disk(slots.NewDisk(disk, slot, d.Size)), ReadOnly: record.ReadOnly || record.Kept,
 			Admit: admit, OnRequest: t.config.OnRequest, OnRead: b.Meter.AddRead, OnDrop: dropped, OnRefusal: b.Meter.AddRefusal,
-			Budget: t.requests, Log: t.log.With("vm", record.Name),
+			OnTurn: b.Meter.AddWait, Budget: t.requests, Log: t.log.With("vm", record.Name),
 		}))
 	}
 	server := v.sockets.serve(devices)
-	return &vm{record: record, ledger: v.ledger, clients: v.clients, sockets: v.sockets, boot: b, disk: disk, server: server}, nil
+	return &vm{record: record, ledger: v.ledger, clients: v.clients, sockets: v.sockets, boot: b, disk: disk, watermark: watermark, server: server}, nil
 }
 
 // stranger marks the refusal of a user who has no right to the disk, which is no trouble of its guest's.
 type stranger struct{ error }
 
 // admit counts a connection as a client's, or says why it is not served.
-func (t *Table) admit(ctx context.Context, v *vm, peer net.Conn, meter *boot.Meter, away time.Duration) (device.Pass, error) {
+func (t *Table) admit(ctx context.Context, v *vm, slot int, peer net.Conn, meter *boot.Meter, away time.Duration) (device.Pass, error) {
 	caller, err := nodeapi.Peer(peer)
 	if err == nil && v.record.Owner == nil { // the socket is open to all who may control the node
 		if err := caller.May(v.record.Name, v.record.User); err != nil {
@@ -238,6 +236,9 @@ func (t *Table) admit(ctx context.Context, v *vm, peer net.Conn, meter *boot.Met
 		pass := v.clients.Admit(ctx, caller.Process)
 		if pass == nil {
 			return nil, net.ErrClosed
+		}
+		if len(v.record.Disks) > 0 {
+			pass.SetSlot(slot)
 		}
 		if v.clients.Unnoted() {
 			if err := t.withdrawEvidence(ctx); err != nil {
@@ -273,6 +274,7 @@ func (v *vm) close() error {
 		return v.sockets.Close()
 	}
 	defer v.boot.Close()
+	defer v.watermark.Close()
 	v.noteStall()
 	return errors.Join(v.server.Close(), v.disk.Close())
 }

@@ -161,6 +161,8 @@ type Disk struct {
 	TTLSeconds   float64          `json:"ttl_seconds,omitempty"`
 	DefaultTTL   bool             `json:"ttl_is_default,omitempty"` // it then spares an attached disk that a guest has used
 	Expires      time.Time        `json:"expires,omitzero"`         // unless it is used before then
+	// Guests has the PIDs of the Processes that count as the job's, whoever started them. A job in a container cannot tell.
+	Guests []int `json:"guests,omitempty"`
 	// InDoubt says that it may have a client that Processes lacks, so that only a forced detach deletes it.
 	InDoubt bool `json:"in_doubt,omitempty"`
 	// Refused says why the disk is not served. It then has no URI.

@@ -58,6 +58,7 @@ type failure struct {
 var hostFailures = []error{
 	syscall.EIO, syscall.EROFS, syscall.EUCLEAN, syscall.EBADMSG, syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM,
 	keys.ErrWrongKey, // the node's, since callers use none
+	originapi.ErrOtherRelease,
 }
 
 func describeFailure(err error) (f failure) {

@@ -55,7 +55,15 @@ func handler(n Node) http.Handler {
 	handle("POST", "attach", attach)
 	mux.Handle("POST /"+protocol+"/"+attachToCommit, attach)
 	handle("POST", "start", command(n.Start))
-	handle("POST", "detach", command(n.Detach))
+	handle("POST", "detach", command(func(ctx context.Context, d detachRequest) (Detached, error) {
+		if d.ID != nil {
+			d.Detach.ID = *d.ID
+			if *d.ID == "" {
+				return Detached{}, BadRequest.Errorf("the id is empty: give one, or leave it out to detach whichever disk the VM has")
+			}
+		}
+		return n.Detach(ctx, d.Detach)
+	}))
 	handle("POST", "drain", command(n.Drain))
 	handle("POST", "warm", command(func(ctx context.Context, w Warm) (Warmed, error) {
 		if _, err := catalog.ParseRef(w.Image); err != nil {
@@ -72,6 +80,12 @@ func handler(n Node) http.Handler {
 			mux.ServeHTTP(w, r)
 		}
 	})
+}
+
+// detachRequest tells an empty ID, as from a script's unset variable, from none.
+type detachRequest struct {
+	Detach
+	ID *string `json:"id"`
 }
 
 // forVisible refuses a call that leads to a connection to a disk, if the node would refuse that. A disk's socket cannot say why.

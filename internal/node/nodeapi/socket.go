@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"net"
 	"os"
 	"syscall"
@@ -43,7 +44,19 @@ func Listen(path string, owner *Owner) (net.Listener, error) {
 	if err != nil || owner == nil {
 		return listener, err
 	}
-	if err := handOver(path, *owner); err != nil {
+	return giveAway(listener, path, *owner)
+}
+
+// Share gives a socket that is still ours to an owner, and lets one more user in. It closes the listener if it fails.
+func Share(listener net.Listener, path string, owner Owner, user int, log *slog.Logger) (net.Listener, error) {
+	if err := letIn(path, user, owner.GID >= 0); err != nil {
+		log.Warn("the disk's user can open or commit it only as its --socket-owner, since its socket takes no ACL", "err", err)
+	}
+	return giveAway(listener, path, owner)
+}
+
+func giveAway(listener net.Listener, path string, owner Owner) (net.Listener, error) {
+	if err := handOver(path, owner); err != nil {
 		listener.Close()
 		return nil, fmt.Errorf("%w: %w", ErrHandOver, err)
 	}

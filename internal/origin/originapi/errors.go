@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
@@ -44,6 +45,9 @@ var statuses = []struct {
 	{http.StatusBadRequest, ErrRefused},
 }
 
+// ErrOtherRelease matches the ErrRefused of an origin with another Version.
+var ErrOtherRelease = errors.New("the origin is of another release")
+
 type errorBody struct {
 	Error   string `json:"error"`
 	Nowhere bool   `json:"nowhere,omitempty"`
@@ -57,6 +61,11 @@ type remoteError struct {
 
 func (e remoteError) Error() string { return e.message }
 func (e remoteError) Unwrap() error { return e.kind }
+
+// Is goes by words that every release has used, since that refusal has no status of its own.
+func (e remoteError) Is(target error) bool {
+	return target == ErrOtherRelease && strings.Contains(e.message, "of the control protocol, and this program version")
+}
 
 // WriteError sends err as an API reply.
 func WriteError(w http.ResponseWriter, err error) {

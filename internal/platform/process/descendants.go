@@ -55,8 +55,8 @@ func byParent(since uint64) map[int][]ID {
 	all, _ := procfs.AllProcs() // the caller tries again
 	children := map[int][]ID{}
 	for _, p := range all {
-		if stat, err := p.Stat(); err == nil && stat.Starttime >= since {
-			children[stat.PPID] = append(children[stat.PPID], ID{PID: p.PID, Start: stat.Starttime})
+		if stat, err := p.Stat(); err == nil && onHostsClock(stat.Starttime) >= since {
+			children[stat.PPID] = append(children[stat.PPID], ID{PID: p.PID, Start: onHostsClock(stat.Starttime)})
 		}
 	}
 	return children

@@ -31,6 +31,9 @@ func (id ID) Busy() bool {
 
 // Dying reports whether the process is on its way out. A large guest gives its memory back for seconds before its sockets close.
 func (id ID) Dying() bool {
+	if stat, _ := statOf(id.PID); stat.Flags&exiting == 0 {
+		return false
+	}
 	threads := id.threads()
 	return id.Alive() && len(threads) > 0 && !slices.ContainsFunc(threads, func(t procfs.ProcStat) bool { return t.Flags&exiting == 0 })
 }

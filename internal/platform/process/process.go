@@ -27,8 +27,10 @@ type ID struct {
 	Namespace uint64 `json:"namespace,omitempty"`
 }
 
+const kernelsBootFile = "/proc/sys/kernel/random/boot_id"
+
 var (
-	bootFile  = "/proc/sys/kernel/random/boot_id"
+	bootFile  = kernelsBootFile
 	knownBoot atomic.Pointer[string]
 )
 
@@ -45,11 +47,20 @@ func Boot() string {
 	return id
 }
 
+// bootIsCovered reports whether a container has put a boot ID of its own over the kernel's, as systemd-nspawn does at each start.
+var bootIsCovered = sync.OnceValue(func() bool {
+	var system unix.Statfs_t
+	return unix.Statfs(kernelsBootFile, &system) == nil && system.Type != unix.PROC_SUPER_MAGIC
+})
+
+// mayBeOneBoot is false only on evidence that the host has restarted.
+func mayBeOneBoot(a, b string) bool { return agree(a, b) || bootIsCovered() }
+
 // HostRestartedSince reports whether the kernel is younger than a time.
 func HostRestartedSince(t time.Time) bool {
 	var uptime unix.Timespec
 	err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime)
-	return err == nil && time.Duration(uptime.Nano()) < time.Since(t)
+	return err == nil && time.Duration(uptime.Nano())-clockOffset() < time.Since(t)
 }
 
 // HostNamespace is the inode of the host's own PID namespace, which the kernel fixes.
@@ -68,7 +79,7 @@ func (id ID) OutOfSight() bool { return agree(id.Boot, Boot()) && !agree(id.Name
 // Of identifies the process that has a PID now.
 func Of(pid int) ID {
 	stat, _ := statOf(pid)
-	return ID{Boot: Boot(), PID: pid, Start: stat.Starttime, Namespace: Namespace()}
+	return ID{Boot: Boot(), PID: pid, Start: onHostsClock(stat.Starttime), Namespace: Namespace()}
 }
 
 // Peer identifies the process that dialled a Unix socket, and the user that it then was.
@@ -94,7 +105,7 @@ func Peer(conn net.Conn) (_ ID, uid int, _ error) {
 
 // Is reports whether two IDs name one process, as far as both know it.
 func (id ID) Is(other ID) bool {
-	return id.PID == other.PID && agree(id.Start, other.Start) && agree(id.Boot, other.Boot) && agree(id.Namespace, other.Namespace)
+	return id.PID == other.PID && agree(id.Start, other.Start) && mayBeOneBoot(id.Boot, other.Boot) && agree(id.Namespace, other.Namespace)
 }
 
 // agree takes the zero value for unknown.
@@ -105,7 +116,7 @@ func agree[T comparable](a, b T) bool {
 
 // Alive reports whether the process still runs. In doubt, it does.
 func (id ID) Alive() bool {
-	if id.PID <= 0 || !agree(id.Boot, Boot()) {
+	if id.PID <= 0 || !mayBeOneBoot(id.Boot, Boot()) {
 		return false
 	}
 	if id.OutOfSight() {
@@ -116,7 +127,7 @@ func (id ID) Alive() bool {
 		return !errors.Is(syscall.Kill(id.PID, 0), syscall.ESRCH)
 	}
 	ended := stat.State == "Z" && stat.NumThreads <= 1
-	return !ended && (id.Start == 0 || id.Start == stat.Starttime)
+	return !ended && (agree(id.Start, onHostsClock(stat.Starttime)) || id.Start == stat.Starttime) // 0.5.0 noted the second
 }
 
 func statOf(pid int) (procfs.ProcStat, error) {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+	"golang.org/x/term"
 )
 
 const (
@@ -72,7 +73,13 @@ func supervise(line, gate *os.File) {
 	killDescendants(0, sv.reap)
 }
 
-// start leaves the command in Run's process group, where the terminal and the caller expect it.
+// commandAttributes leave the command in Run's process group, where the terminal and the caller expect it. Under nohup it gets a group
+// of its own: QEMU catches a HUP that it should ignore, and exits with 0. Only in another session can such a group still use a terminal.
+func commandAttributes() *syscall.SysProcAttr {
+	sheltered, onTerminal := signal.Ignored(syscall.SIGHUP), term.IsTerminal(syscall.Stdin)
+	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: sheltered && !onTerminal, Setsid: sheltered && onTerminal}
+}
+
 func (sv *supervisor) start(orders *gob.Decoder, gate *os.File) (err error) {
 	var order startOrder
 	_, err = io.Copy(io.Discard, gate)
@@ -82,7 +89,7 @@ func (sv *supervisor) start(orders *gob.Decoder, gate *os.File) (err error) {
 	if s := collect(sv.signals).firstStop(); s != 0 {
 		return fmt.Errorf("the job got %s before its command started", unix.SignalName(s))
 	}
-	sv.command, err = spawn(order.Path, order.Args, order.Env, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL})
+	sv.command, err = spawn(order.Path, order.Args, order.Env, commandAttributes())
 	collect(sv.signals) // these may have come before the command existed, so Run's orders must pass them on
 	return err
 }
@@ -122,10 +129,14 @@ func (sv *supervisor) pass(s syscall.Signal, groupGot bool) {
 	if sv.command == 0 {
 		return
 	}
-	if group, _ := unix.Getpgid(sv.command); groupGot && group == unix.Getpgrp() {
+	target := sv.command
+	switch group, _ := unix.Getpgid(sv.command); {
+	case groupGot && group == unix.Getpgrp():
 		return
+	case groupGot && group == sv.command && signal.Ignored(syscall.SIGHUP): // all of these would be in our group, but for nohup
+		target = -group
 	}
-	err := unix.Kill(sv.command, s)
+	err := unix.Kill(target, s)
 	if err == unix.EPERM && setOf(stopping...).has(s) { //nolint:errorlint // a bare errno
 		err = killByCgroup(sv.command)
 	}

@@ -6,7 +6,7 @@
 # CONTROL=1 leaves out the new mounting. Needs root and qemu-io. Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
 [ -n "${APART:-}" ] || APART=1 exec unshare -m bash "$0" "$@" # a copy of the mount in another namespace would keep the file system
 PORT=28060
-. "$(dirname "$0")/farm.bash"
+. "$(dirname "$0")/../farm.bash"
 truncate -s 2G d.img; mkfs.ext4 -q d.img; mkdir fs
 disk=$(losetup -f --show d.img); trap 'cleanup 2>/dev/null; losetup -d $disk' EXIT; mount $disk fs; mkdir fs/n1; ln -s fs/n1 n1
 farm $A; origin A; node 1; pub rc1; uri=$("$SB" attach rc1 --vm v --data n1) || broken attach

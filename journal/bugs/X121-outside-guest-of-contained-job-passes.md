@@ -1,0 +1,27 @@
+# X121: a job in a container passes with its guest left running
+
+## Who found it
+
+A model that read the manual and earlier testers' reports for limits that break a promise.
+
+## How it showed
+
+A job with its own PID namespace had a daemon outside start its guest, and exited 0. `run` exited 0 and deleted the disk under the
+guest.
+
+## Cause
+
+`run` cannot see such a process, so it counted a client only while a descendant lived.
+
+## Fix
+
+The node sees them all, and applies the same rule for it: a disk's `guests` may write, and are no older than the job.
+
+## Test
+
+`test/known/fixed/x121-*.sh`. Its guest used to be a shell that was forked before the job, which by that rule is an onlooker unless
+both fell in one tick. It now starts later, as libvirt's does.
+
+## Cost
+
+None.
