@@ -139,12 +139,7 @@ func (b *Backup) Unshare(ctx context.Context) error {
 	}
 	err = inParallel(ctx, names, func(name string) error {
 		size, isLinked := b.linked.Load(name)
-		if !isLinked {
-			return nil
-		}
-		original, err := b.from.hashPack(name)
-		shared, unreadable := b.to.hashPack(name)
-		if errors.Is(err, fs.ErrNotExist) || unreadable == nil && (err != nil || shared == original) {
+		if !isLinked || !b.storeMayHaveBetter(name) {
 			return nil
 		}
 		b.Reused.Add(-size.(int64))
@@ -154,6 +149,12 @@ func (b *Backup) Unshare(ctx context.Context) error {
 		return b.copyFile(packsDir, name)
 	})
 	return errors.Join(err, b.to.fs.SyncDir(b.to.path(packsDir)))
+}
+
+func (b *Backup) storeMayHaveBetter(pack string) bool {
+	original, err := b.from.hashPack(pack)
+	linked, unreadable := b.to.hashPack(pack)
+	return !errors.Is(err, fs.ErrNotExist) && (unreadable != nil || err == nil && linked != original)
 }
 
 // hashPack reads a pack's file from the device.
