@@ -44,7 +44,7 @@ func (o *Origin) routes() http.Handler {
 	route(originapi.PathUsage, answer(o.usage), everyone...)
 	route(originapi.PathProveStore, o.proveStore, everyone...)
 	route(originapi.PathStock, answer(o.giveStock), keys.Origin)
-	route(originapi.PathPieces, o.givePieces, keys.Origin, keys.Publisher)
+	route(originapi.PathPieces, o.givePieces, keys.Origin, keys.Publisher, keys.Contributor)
 	route(originapi.PathBoots, answer(o.listBoots), keys.Origin)
 	route(originapi.PathBoot, answer(o.giveBoot), keys.Origin)
 	route(originapi.PathMeet, answer(o.meet), adders...)

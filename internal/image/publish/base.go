@@ -63,7 +63,7 @@ func (in *input) openBase(ctx context.Context, overlay *layer, backingName strin
 	}
 	base := newBaseImage(ctx, to, r)
 	if _, err := base.lookup(nil, 0, 1); errors.Is(err, fs.ErrPermission) {
-		return nil, fmt.Errorf("--base needs a key that may read %s, which a contributor's may not", name)
+		return nil, fmt.Errorf("--base needs a key that may read %s, which a contributor's may only once the origins are upgraded", name)
 	}
 	return base, nil
 }

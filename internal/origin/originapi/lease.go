@@ -157,7 +157,7 @@ func (c *Client) Piece(ctx context.Context, name piece.Name) ([]byte, error) {
 	var failures error
 	for _, origin := range c.origins {
 		body, err := c.postJSON(ctx, origin, PathPieces, []piece.Name{name})
-		if errors.Is(err, ErrRefused) { // a contributor may not read
+		if errors.Is(err, ErrRefused) { // an origin of 0.5.0 lets no contributor read
 			return nil, errors.Join(store.ErrNotFound, fs.ErrPermission)
 		} else if err != nil {
 			failures = errors.Join(failures, err)
