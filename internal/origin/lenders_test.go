@@ -42,7 +42,7 @@ func (r *rig) publishEarly(least int, between func(record store.Record, kill fun
 
 func TestOriginsPullEveryPieceFromAnEarlyPublisher(t *testing.T) {
 	t.Parallel()
-	for least := range 2 { // which decides whether the origins relay
+	for _, least := range []int{0, 2} { // which decides whether the origins relay
 		r := newRig(t, 2)
 		must.Pass(t, r.publishEarly(least, func(record store.Record, _ func()) {
 			r.expectOnlyBootable()

@@ -130,8 +130,14 @@ func TestTheCheckFailsWhileAHostLacksAnOrigin(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2)
 	r.publish("rc", tinyImage)
-	check := func() error {
-		return must.Get(r.client(keys.Publisher).Survey(t.Context(), originapi.ListQuery{CatchUp: true})).Replaceable()
+	client := r.client(keys.Publisher)
+	check := func() (verdict error) {
+		eventually(t, "both origins answer", func() bool {
+			all, silent := client.Survey(t.Context(), originapi.ListQuery{CatchUp: true})
+			verdict = all.Replaceable()
+			return silent == nil
+		})
+		return verdict
 	}
 	h := r.joined(0, r.origins[0])
 	if err := check(); err == nil || !strings.Contains(err.Error(), h.addr) {

@@ -1,12 +1,18 @@
 package origin
 
 import (
+	"bytes"
+	"context"
+	"strings"
 	"testing"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/publish"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/internal/upload"
 	"swarmboot/test/must"
+	"swarmboot/test/slow"
 )
 
 func TestAnUploadReadsTheFarmWithEitherOriginDown(t *testing.T) {
@@ -24,4 +30,16 @@ func TestAnUploadReadsTheFarmWithEitherOriginDown(t *testing.T) {
 		})
 		r.start() // It must vote again before the other stops, or there is no majority.
 	}
+}
+
+func TestAnUploadThatCanSpareNoOriginWaitsForASlowDisk(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	r := newRig(t, 2)
+	s, u := r.origins[0], must.Get(upload.Start(t.Context(), r.client(keys.Publisher), upload.Options{Least: 2}))
+	s.hangOn(func(op crashfs.Op) bool { return strings.HasSuffix(op.Path, "probe") })
+	eventually(t, "the probe is overdue", func() bool { return s.condition.disk.Hung() != nil })
+	_, err := publish.Run(t.Context(), publish.Config{Stream: bytes.NewReader(tinyImage), Name: "rc",
+		To: func(context.Context) (publish.Destination, error) { return u, nil }})
+	must.Pass(t, err)
 }

@@ -40,6 +40,13 @@ func (d *dropouts) dealWith(ctx context.Context, origin string) context.Context 
 	return ctx
 }
 
+// settleForOne lets the upload do without any origin but the last.
+func (d *dropouts) settleForOne() {
+	d.dropping.Lock()
+	defer d.dropping.Unlock()
+	d.least = 1
+}
+
 // drop reports whether the upload can do without an origin that has failed, and if so does without it from now on.
 func (d *dropouts) drop(origin string, why error) bool {
 	d.dropping.Lock()

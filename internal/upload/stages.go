@@ -28,6 +28,9 @@ func (u *Upload) Finish(ctx context.Context, r store.Record) (store.Record, erro
 	if first.Image.Seq <= u.meeting.Seq { // A repeat overtakes only what the log had when it began.
 		u.since = u.meeting.Decided + 1
 	}
+	if r.Commit { // Its writes are shared now, so it must not fail for an origin that has the pieces and will catch up.
+		u.settleForOne()
+	}
 	r, err = u.conclude(ctx, first.Image)
 	return r, betweenStages(first.Image.Name, err)
 }

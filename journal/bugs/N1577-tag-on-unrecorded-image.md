@@ -7,6 +7,8 @@ An origin offers an image that it has not recorded only while the publisher's le
 An origin that fails to record the image now counts as failed. The publish goes on without it under `--min-origins`, and otherwise exits 75. Tags move in a later entry, which an origin proposes only if it
 has the record. The origins finish by themselves once they can write.
 
-A publish in one stage, or a commit, takes a second entry if it has tags. One that loses an origin just after its binding now exits 75, where it exited 0.
+A publish in one stage, or a commit, takes a second entry if it has tags. A publish that loses an origin just after its binding now exits 75, where it exited 0.
+
+At first a commit did too, which brought N63 back: it failed although its writes were shared. So a commit succeeds if any origin records it, and reports only those copies.
 
 The tests are `test/known/fixed/n1577-tag-moves-to-image-that-no-origin-offers.sh` and `TestNoTagMovesToAnImageThatNoOriginCanRecord`.

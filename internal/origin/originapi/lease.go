@@ -140,6 +140,7 @@ func (l Lease) tell(ctx context.Context, path string, request any) error {
 func (c *Client) Meet(ctx context.Context, least int) (q Quorum, m Meeting, err error) {
 	q, err = c.convene(ctx, least, Purpose{})
 	if err == nil {
+		q.optional = q.optional && least < len(c.origins) // an upload that can spare no origin waits for a slow disk
 		m, err = q.meet(ctx, Occasion{Preliminary: true})
 	}
 	return q, m, err
