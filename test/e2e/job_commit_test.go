@@ -122,3 +122,21 @@ func TestACancelBeforeTheCommitPublishesNothing(t *testing.T) {
 	o.until("the disk is kept", func() bool { return o.disks() == "vm*" })
 	o.fails("attach next --vm other", 1, "not found")
 }
+
+func TestAJobWhoseGuestWaitedForItsNodeIsCommitted(t *testing.T) {
+	t.Parallel()
+	o, j, logged := startLoggedJob(t, "--vm vm --commit next")
+	guest := o.startQemuIO("--image-opts", "driver=nbd,reconnect-delay=600,server.type=unix,server.path="+o.diskOfVM().Socket)
+	guest.say("write 0 512")
+	guest.await("wrote 512")
+	must.Pass(t, o.Hosts.Kill())
+	guest.say("write 0 1024")
+	o.up()
+	guest.await("wrote 1024")
+	guest.say("quit")
+	o.until("the guest has gone", func() bool { return o.diskOfVM().Clients == 0 })
+	if j.exit(0); logged("kind=cut_off") {
+		t.Error("the guest counts as cut off")
+	}
+	o.run("attach next --vm other")
+}
