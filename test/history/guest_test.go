@@ -96,8 +96,8 @@ func (m *machine) runGuests(ctx context.Context, slot int) {
 
 // leave detaches the disk, and hands in its history.
 func (g *guest) leave() {
-	// A guest that could not reconnect has recorded that, and has no way to hang up.
-	g.settle("detach", g.vm, fmt.Sprint("--force=", g.disk.Ops[len(g.disk.Ops)-1].Kind == check.Connect))
+	// A guest that could not reconnect has recorded that, and has no way to hang up. A plain detach may keep a resumed disk again.
+	g.settle("detach", g.vm, fmt.Sprint("--force=", g.disk.Ops[len(g.disk.Ops)-1].Kind == check.Connect), fmt.Sprint("--discard=", g.keptURI != ""))
 	f := g.host.farm
 	f.locked(func() {
 		f.record.Disks = append(f.record.Disks, &g.disk)
