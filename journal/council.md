@@ -74,6 +74,6 @@ paused halfway, the slowest took 0.9 s (`BenchmarkReadStorm`, five rounds).
 ## Limits
 
 - The aim was 1,300 lines, and it has twice that. Raft itself takes about a quarter. Finding addresses, founding and saying what is wrong take more.
-- Two copies of a lone origin's store that have each been changed alone are not merged. The one with more changes wins, and the other's receipt stops the farm.
+- Two copies of a lone origin's store that have each been changed alone are not merged. They stay apart until the operator gives one up. [two-histories.md](two-histories.md) has the rules for restores.
 - A member that is rolled back to a time when it was alone, with no peers, answers alone until another member reaches it.
 - An entry that is cut off in a pair blocks its word until both are back, since neither can know whether it was committed.

@@ -12,7 +12,7 @@ import (
 
 // showMark takes a member's receipt, which needs no signature.
 func (o *Origin) showMark(mark string) {
-	if receipt := catalog.ReceiptOf(mark); o.farm.wants(o.catalog, receipt) {
+	if receipt := o.catalog.ReceiptOf(mark); o.farm.wants(o.catalog, receipt) {
 		o.farm.shown.Store(&receipt)
 	}
 }
@@ -30,7 +30,7 @@ func (o *Origin) reviewLostLog(dir string) {
 	changes := lost.Beyond(o.catalog)
 	o.log.Warn("this origin has set a log aside, whose changes the farm lacks: repeat those that you want, and delete the folder",
 		"folder", dir, "changes", changes)
-	if receipt := lost.Receipt(); o.catalog.Lacks(receipt) {
+	if receipt := o.catalog.ReceiptOf(lost.Mark()); o.catalog.Lacks(receipt) {
 		o.farm.shown.Store(&receipt)
 		o.farm.lostLog.Store(&lostLog{receipt, fmt.Errorf("the farm lacks changes that the log in %s has: %s", dir, changes)})
 	}

@@ -277,7 +277,7 @@ func TestALoneOriginThatMayHaveLostItsTagsRemovesNothing(t *testing.T) {
 			r.publishTagged("rc", numbered(1), "latest")
 			eventually(t, "the folder is marked", func() bool { return catalog.Marked(s.disk, s.dir) })
 			s.stop()
-			must.Pass(t, c.lose(s.disk))
+			must.Pass(t, c.lose(s.disk), s.disk.Remove("/store/log-copy/state.json"))
 			if _, _, err := s.folder().Check(nil); err == nil {
 				t.Error("verify would pass")
 			}

@@ -162,7 +162,7 @@ func (o *Origin) confirmForPeer(r *http.Request, q originapi.Confirmation) (answ
 		}
 		return answer, retry.Later(err)
 	}
-	own, theirs := o.catalog.Farm(), catalog.ReceiptOf(q.Mark).Farm
+	own, theirs := o.catalog.Farm(), o.catalog.ReceiptOf(q.Mark).Farm
 	if own.Excludes(theirs) || own.Excludes(q.Receipt.Farm) || own == "" && theirs != "" {
 		return answer, retry.Later(fmt.Errorf("it is %w", catalog.ErrOtherFarm))
 	}

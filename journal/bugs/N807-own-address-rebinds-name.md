@@ -46,3 +46,4 @@ The origin's arguments are the same in both histories, but the command's are not
 `fixed/n807-lone-empty-origin-rebinds-name.sh` checks it.
 
 If the origin, the command and the new host are all told of that one origin alone, they are a new farm.
+That stays open, since every new farm of one origin begins with the same folder, arguments and messages. `n807-emptied-origin-that-all-name-alone.sh` shows it.

@@ -35,3 +35,8 @@ So the name outlives its only copy, `images --check` fails, and the same publish
 `fixed/x5-only-copy-of-name-is-lost.sh` checks a pair, and a farm with a witness.
 
 A pair with no witness refuses the publish while an origin is down.
+
+## What stays open
+
+Under `--min-origins 1` the operator asks for success with one copy, and no design keeps data whose only disk is lost. Freeing the name instead would let it mean other bytes.
+`x5-single-copy-is-lost.sh` shows it.

@@ -21,6 +21,7 @@ its answer as unconfirmed, and so takes no tag. Two addresses of one origin stil
 
 Commit 78ca814e went further, and doubted every origin that had started alone. That also covers a snapshot from after a retirement. But it stopped every tag when the last of a pair restarted while hosts still listed the
 retired origin, which `TestAPairShrinksToOneAndGrowsAgain` forbids. That state is ordinary, since changing `origins` means restarting every node. So 26a9a692 took it out.
+On a second look the test is right, and that fix was wrong. The runbook lets a host name a retired origin, and the argument below shows that this looks the same as the snapshot.
 
 The other members did not even have to be down. They call once a second, as hosts do, and the origin gave tags from its first moment. A lone origin now gives no tag in its first 1.5 s, as it already made no change then.
 So a member or a host with a receipt that is running and can reach it is normally heard first. That is a wait and no proof: a caller whose dial hangs, as when the origin's machine was off, can take some seconds longer.

@@ -43,3 +43,8 @@ store's bytes with the warning, and `attach --confirmed` refuses them.
 `fixed/x9-empty-store-reuses-name.sh` checks both.
 
 The first store of a new farm of several origins needs `--origins none` on a machine whose config file names them.
+
+## A slow peer, and what stays open
+
+An origin with no log gave its proposal after waiting only 150 ms for the others. It now waits 2.5 s, which delays such a boot by as much if a peer hangs.
+`TestAStoreWithNoLogWaitsForASlowMembersWordOnAName` checks it. With the peers off the case stays open, for the reason above. `x9-new-host-gets-stores-proposal.sh` shows it.

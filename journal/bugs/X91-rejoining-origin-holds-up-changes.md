@@ -1,12 +1,23 @@
 # X91: an origin that has yet to rejoin holds up changes
 
-**Open.** Nothing is lost, and the command exits with 75, which asks for a repeat.
+## Who found it
 
-[A soak on overloaded cores](../unsteady-tests.md) showed it in 2 of 24 runs. An origin had come back on an old disk, and needed over 3 s to enter the log.
+[A soak on overloaded cores](../unsteady-tests.md), run by a model.
 
-A command refuses to go on if it reaches an origin that is no member (`Quorum.checkMembers`), since that origin may be about to begin a second farm. It cannot tell such a stranger
-from a member that has lost its disk, so it waits 3 s for it to join. With `--min-origins`, it could leave out an origin whose address the majority lists. That touches the rule
-against two farms, and was found too close to the release to be checked.
+## How it showed
 
-The same soak's other three failures were publishes with `--min-origins 1`, whose origin failed just after they had begun. They have no script yet. From reading, `Upload.Image` asks only the origin that answered first.
-557ac937 asks the others too, but its test hung, so it was taken out again.
+While an origin on an old or empty disk answered but had not entered the log, changes exited 75. So did a publish with `--min-origins 1` whose origin failed just after it had begun.
+
+## Cause
+
+`Quorum.checkMembers` took the first for a stranger that might begin a second farm. `Upload.Image` asked only the origin that had answered first.
+
+## Fix
+
+An origin says when it is waking. It can make no change then, so a command that does not need every origin goes on if the majority lists its address. An upload now asks each origin in turn.
+
+That second fix is 557ac937's, which was taken out because its test hung. The test was wrong: it stopped the second origin before the first had woken, which leaves no majority ([X134](X134-tags-stop-though-an-origin-is-up.md)). With a wait in between it passes.
+
+## Test
+
+`fixed/x91-rejoining-origin-holds-up-changes.sh` and `TestAnUploadLooksUpANameThoughEitherOriginHasJustFailed`.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
@@ -88,7 +89,7 @@ func (s *State) begin() {
 	s.Farm = newFarmID(piece.Sum(fmt.Appendln(nil, records[0].Name, records[0].Digest, records[0].Published.UnixNano())).String())
 	h.Decided = max(h.Decided, uint64(len(s.Names)))
 	h.Recent = []Decision{{ID: fmt.Sprintf("%.26s", piece.Sum(names))}}
-	s.reach(h.Recent[0].ID)
+	s.reach(h.Recent[0].ID, time.Time{})
 }
 
 // IsNewTo reports whether a farm has begun, and neither this catalogue nor a copy of it has been part of that.

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -26,6 +27,7 @@ type History struct {
 	// Each Point names its stretch, so it can be checked when Recent no longer has it.
 	Stretches []Point `json:"stretches,omitempty"`
 	Woken     bool    `json:"woken,omitempty"` // the next change begins a stretch
+	Dated     uint64  `json:"dated,omitempty"` // the time of the latest change, in Unix milliseconds
 	// Pardons rises each time that the operator accepts a loss, which voids the receipts from before.
 	Pardons uint64 `json:"pardons,omitempty"`
 	// Lost is set from when the log is found to lack a change until the operator accepts that.
@@ -74,7 +76,7 @@ func (s *State) decide(c Command) Outcome {
 			s.Farm = newFarmID(c.ID)
 			outcome.Begun = s.Farm
 		}
-		s.reach(c.ID)
+		s.reach(c.ID, c.At)
 	}
 	kept := outcome
 	kept.Retired.Unheard = nil // it can list every host
@@ -83,7 +85,7 @@ func (s *State) decide(c Command) Outcome {
 }
 
 // reach makes the latest decision the history's last change.
-func (s *State) reach(id string) {
+func (s *State) reach(id string, at time.Time) {
 	h := &s.History
 	h.Last = Point{h.Decided, id}
 	if !s.upgraded() {
@@ -93,8 +95,11 @@ func (s *State) reach(id string) {
 		kept := slices.Clip(h.Stretches[max(0, len(h.Stretches)-keptStretches+1):])
 		h.Stretches, h.Woken = append(kept, Point{h.Decided, fmt.Sprintf("%.8s", id)}), false
 	}
+	h.Dated = cmp.Or(millis(at), h.Dated)
 	h.Last.ID += "/" + h.Stretches[len(h.Stretches)-1].ID
 }
+
+func millis(at time.Time) uint64 { return uint64(max(0, at.UnixMilli())) }
 
 // misses reports whether the history is known not to have passed a point.
 func (h History) misses(p Point) bool {
@@ -140,7 +145,7 @@ func (s *State) lacks(r Receipt) bool {
 func (s *State) pardon(at time.Time) {
 	h := &s.History
 	if s.upgraded() {
-		h.Pardons = max(h.Pardons, uint64(max(0, at.UnixMilli())))
+		h.Pardons = max(h.Pardons, millis(at))
 	}
 	if h.Lost != nil {
 		h.Pardons = max(h.Pardons, h.Lost.Pardons)

@@ -6,33 +6,43 @@ import (
 	"strings"
 )
 
-// A mark is a receipt as members show it to one another.
-const markFormat = "%q %d %d %q"
+// A mark is a receipt as members show it to one another, with History.Dated.
+const markFormat = "%q %d %d %q %d"
 
 // Mark names the farm's latest change, or is "" if it has no ID.
 func (c *Catalog) Mark() string {
-	r := c.Receipt()
-	if r.Farm == "" {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if c.state.Farm == "" {
 		return ""
 	}
-	return fmt.Sprintf(markFormat, r.Farm, r.Pardons, r.Number, r.ID)
+	h := &c.state.History
+	return fmt.Sprintf(markFormat, c.state.Farm, h.Pardons, h.Last.Number, h.Last.ID, h.Dated)
 }
 
-// ReceiptOf reads a Mark.
-func ReceiptOf(mark string) (r Receipt) {
-	_, _ = fmt.Sscanf(mark, markFormat, &r.Farm, &r.Pardons, &r.Number, &r.ID) // "" is the zero receipt
+// ReceiptOf reads a Mark. A pardon does not cover what another copy of the log has done since, as when the farm has gone on
+// while its restore was tried out elsewhere. Such a receipt outranks that pardon.
+func (c *Catalog) ReceiptOf(mark string) (r Receipt) {
+	var dated uint64
+	_, _ = fmt.Sscanf(mark, markFormat, &r.Farm, &r.Pardons, &r.Number, &r.ID, &dated) // "" is the zero receipt
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if h := &c.state.History; r.Pardons < h.Pardons && dated > h.Pardons && h.misses(r.Point) {
+		r.Pardons = dated
+	}
 	return r
 }
 
 // HoldsChange reports whether the catalogue has the change that a Mark names, whatever has been pardoned.
 func (c *Catalog) HoldsChange(mark string) bool {
+	point := c.ReceiptOf(mark).Point
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	return !c.state.History.misses(ReceiptOf(mark).Point)
+	return !c.state.History.misses(point)
 }
 
 // LacksChange is Lacks for a Mark.
-func (c *Catalog) LacksChange(mark string) bool { return c.Lacks(ReceiptOf(mark)) }
+func (c *Catalog) LacksChange(mark string) bool { return c.Lacks(c.ReceiptOf(mark)) }
 
 // Pardons rises each time that the operator accepts a loss.
 func (c *Catalog) Pardons() uint64 { return c.Receipt().Pardons }

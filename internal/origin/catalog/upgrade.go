@@ -121,6 +121,9 @@ type olderReader struct {
 func readOlder[T any](r *olderReader, file string, versions ...int) (value T, found bool) {
 	path := filepath.Join(r.dir, file)
 	value, err := statefile.Read[T](r.disk, path, append([]int{1}, versions...)...)
+	if _, noLog := r.disk.Stat(filepath.Join(r.dir, logFile)); vfs.Rotten(err) && noLog == nil { // the log has replaced this file
+		err = statefile.ErrDamaged
+	}
 	r.lost = r.lost || errors.Is(err, statefile.ErrDamaged) || statefile.CheckIntact(r.disk, path) != nil
 	if err != nil && !errors.Is(err, statefile.ErrDamaged) && !errors.Is(err, fs.ErrNotExist) {
 		r.err = errors.Join(r.err, err)

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"swarmboot/internal/origin/council/member"
+	"swarmboot/internal/platform/statefile"
 )
 
 // This file has the copies of a log that a folder keeps because no other member has them. See docs/formats/log.md.
@@ -18,8 +19,12 @@ const (
 // read returns the saved log, or a lone origin's second copy if that is damaged. To delete both files is to give the log up.
 func (c *Council) read() (member.Log, error) {
 	log, err := c.files.read()
-	_, spareErr := c.spare.read()
+	spare, spareErr := c.spare.read()
 	c.noSpare = errors.Is(spareErr, fs.ErrNotExist)
+	if errors.Is(err, statefile.ErrDamaged) && spareErr == nil {
+		c.config.Log.Warn("repairing the log from its second copy", "err", err)
+		return spare, nil
+	}
 	return log, err
 }
 

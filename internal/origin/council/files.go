@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"path/filepath"
 	"sync/atomic"
-	"syscall"
 
 	"swarmboot/internal/origin/council/member"
 	"swarmboot/internal/platform/statefile"
@@ -35,6 +34,7 @@ type logRecord struct {
 	Term    uint64         `json:"term"`
 	Commit  uint64         `json:"commit"`
 	Entries []member.Entry `json:"entries"`
+	Format  int            `json:"format,omitempty"`
 }
 
 // baseName identifies the state that a log's entries follow.
@@ -59,7 +59,7 @@ func (f *files) read() (member.Log, error) {
 	tail, logErr := statefile.Read[logRecord](f.fs, filepath.Join(f.dir, logFile), firstVersion, lastVersion)
 	state, stateErr := statefile.Read[stateRecord](f.fs, filepath.Join(f.dir, stateFile), firstVersion, lastVersion)
 	for _, err := range []error{logErr, stateErr} {
-		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, statefile.ErrDamaged) && !unreadable(err) {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, statefile.ErrDamaged) && !vfs.Rotten(err) {
 			return member.Log{}, err
 		}
 	}
@@ -82,12 +82,8 @@ func (f *files) read() (member.Log, error) {
 	if !log.Rebase(state.State) {
 		log = member.Log{Base: state.State, Term: max(tail.Term, state.Term), Commit: state.Index}
 	}
+	log.Format = tail.Format
 	return log, nil
-}
-
-// unreadable reports whether the device or the file system has found the damage itself.
-func unreadable(err error) bool {
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.EUCLEAN)
 }
 
 // remove durably deletes the log.
@@ -114,7 +110,7 @@ func (f *files) write(log *member.Log) error {
 			return err
 		}
 	}
-	if err := statefile.Write(f.fs, logPath, version, logRecord{serial, base, log.Term, log.Commit, log.Entries}); err != nil {
+	if err := statefile.Write(f.fs, logPath, version, logRecord{serial, base, log.Term, log.Commit, log.Entries, log.Format}); err != nil {
 		return err
 	}
 	f.serial, f.base = serial, base

@@ -23,6 +23,8 @@ const (
 	// settleTimeout is how long a command whose answer was lost keeps asking. It outlasts an origin's restart.
 	settleTimeout = 20 * time.Second
 	settlePause   = 100 * time.Millisecond
+	// hedgeAfter is how long a tag's move waits for one origin. It takes 7 s to find that one hangs, and the others go on within 3.
+	hedgeAfter = time.Second
 	// answerGrace is how long an interrupted command still waits for an answer that is on its way.
 	answerGrace = time.Second
 )
@@ -60,16 +62,16 @@ func (q Quorum) settle(ctx context.Context, first string, command catalog.Comman
 	var lost error // the first answer that was
 	for began := time.Now(); ; {
 		var failures error
-		for _, origin := range origins {
+		for i, origin := range origins {
 			if ctx.Err() != nil {
 				failures = errors.Join(failures, retry.Later(context.Cause(ctx)))
 				break
 			}
-			outcome, err := q.send(ctx, origin, path(origin), command)
+			outcome, err := q.sendAround(ctx, origin, origins[(i+1)%len(origins)], path, command)
 			switch {
 			case err == nil:
 				return outcome, outcome.Err()
-			case lost == nil && (errors.Is(err, ErrUnknown) || !errors.As(err, new(remoteError))):
+			case lost == nil && leavesDoubt(err):
 				lost = err
 			case errors.Is(err, store.ErrIncomplete): // another origin may have the image
 				err = retry.Later(err)
@@ -84,6 +86,45 @@ func (q Quorum) settle(ctx context.Context, first string, command catalog.Comman
 			return catalog.Outcome{}, retry.Later(fmt.Errorf("%w, and the same command settles it: %s", ErrUnknown, lost.Error()))
 		}
 	}
+}
+
+// sendAround is send that also gives a tag's move to a second origin if the first is slow. The log makes it once.
+// If neither has its outcome, the error is the first's, unless only the second may have made the move.
+func (q Quorum) sendAround(ctx context.Context, first, second string, path func(string) string, command catalog.Command) (catalog.Outcome, error) {
+	if command.Tag == nil || first == second {
+		return q.send(ctx, first, path(first), command)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers, slow := make(chan outcome[catalog.Outcome], 2), time.After(hedgeAfter)
+	send := func(origin string) {
+		reply, err := q.send(ctx, origin, path(origin), command)
+		answers <- outcome[catalog.Outcome]{origin, reply, err}
+	}
+	go send(first)
+	var failure error
+	for awaited := 1; awaited > 0; {
+		select {
+		case <-slow:
+			if ctx.Err() == nil {
+				awaited++
+				go send(second)
+			}
+		case answer := <-answers:
+			awaited--
+			if answer.err == nil {
+				return answer.reply, nil
+			} else if failure == nil || !leavesDoubt(failure) && (answer.origin == first || leavesDoubt(answer.err)) {
+				failure = answer.err
+			}
+		}
+	}
+	return catalog.Outcome{}, failure
+}
+
+// leavesDoubt reports whether a change that failed in this way may have been made.
+func leavesDoubt(err error) bool {
+	return errors.Is(err, ErrUnknown) || !errors.As(err, new(remoteError))
 }
 
 func (q Quorum) send(ctx context.Context, origin, path string, command catalog.Command) (catalog.Outcome, error) {

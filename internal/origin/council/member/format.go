@@ -7,8 +7,15 @@ import (
 
 // Refuses fails if a member that knows only some format would apply this log differently. Such a member must not be served.
 func (m *Member) Refuses(format int) error {
-	if needed := m.config.Machine.Format(); format < needed {
+	if needed := m.config.Machine.Format(); format < needed && m.log.exists() {
 		return fmt.Errorf("the farm's log has format version %d, which the caller does not know: upgrade it", needed)
+	}
+	return nil
+}
+
+func (m *Member) formatProblem() error {
+	if i := slices.IndexFunc(m.order, func(addr string) bool { return m.links[addr].outdated }); i >= 0 {
+		return fmt.Errorf("%s runs an older release than the farm's log needs: upgrade it", m.order[i])
 	}
 	return nil
 }

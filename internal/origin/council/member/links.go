@@ -27,15 +27,16 @@ type network struct {
 
 // link is the traffic to one address. It has at most one call under way, so replies come in order.
 type link struct {
-	reply   *Reply // the latest in this session, or nil if the last call failed
-	tried   bool   // a call has ended in this session
-	asked   Point  // what this member had committed before the call that reply ended
-	seeded  bool   // reply has the seed
-	queue   []note
-	sending *Request
-	sentAt  time.Duration
-	due     time.Duration
-	pause   time.Duration
+	reply    *Reply // the latest in this session, or nil if the last call failed
+	tried    bool   // a call has ended in this session
+	asked    Point  // what this member had committed before the call that reply ended
+	outdated bool   // the member that answers is refused
+	seeded   bool   // reply has the seed
+	queue    []note
+	sending  *Request
+	sentAt   time.Duration
+	due      time.Duration
+	pause    time.Duration
 }
 
 func (m *Member) addLink(addr string) {
@@ -257,7 +258,8 @@ func (m *Member) Replied(request *Request, reply *Reply) (misled bool) {
 	if reply == nil || reply.From.Run != m.run {
 		m.missedAt(request.To)
 	}
-	if reply != nil && (misled || reply.From.Run == m.run || m.Refuses(reply.From.Format) != nil) {
+	l.outdated = reply != nil && m.Refuses(reply.From.Format) != nil
+	if reply != nil && (misled || reply.From.Run == m.run || l.outdated) {
 		reply = nil
 	}
 	l.reply, l.tried, l.seeded, l.asked = reply, true, request.WantSeed, request.From.Head.Commit

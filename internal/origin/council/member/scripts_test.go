@@ -327,3 +327,27 @@ func TestALoneOriginSavesItsNewSeatsBeforeItShowsThem(t *testing.T) {
 	}
 	s.settle(10*time.Second, lone, newcomer)
 }
+
+// rejoin has a member of three lose its seat and return.
+func (s script) rejoin(meanwhile func(leader, away *machine)) {
+	members := s.startAll()
+	members[2].crash(never)
+	s.settle(10*time.Second, members[:2]...)
+	meanwhile(members[0], members[2])
+	members[2].start()
+	s.settle(time.Minute, members...)
+}
+
+func TestADistantMemberRegainsItsVoteInABusyFarm(t *testing.T) {
+	s := newScript(t, 0, 3)
+	s.rejoin(func(leader, away *machine) {
+		s.slow[[2]*machine{leader, away}], s.slow[[2]*machine{away, leader}] = 200*ms, 200*ms
+		s.often(200*ms, func() { s.set(leader, "x", func() {}) })
+	})
+}
+
+func TestAMemberRejoinsThoughTheLogTakesLongToReachIt(t *testing.T) {
+	s := newScript(t, 0, 3)
+	s.timeout = time.Second
+	s.rejoin(func(_, _ *machine) { s.logTime = 2 * s.timeout })
+}

@@ -39,7 +39,8 @@ type farm struct {
 	machines []*machine
 	cut      map[[2]*machine]int // how many faults keep the first from reaching the second
 	slow     map[[2]*machine]time.Duration
-	late     float64 // the chance that a packet is held up for seconds
+	logTime  time.Duration // that a whole log takes to send
+	late     float64       // the chance that a packet is held up for seconds
 	// intercept may take over the delivery of a request.
 	intercept func(from, to *machine, request *member.Request, deliver func()) bool
 	afterSave func(m *machine)
@@ -356,6 +357,10 @@ func (m *machine) call(request *member.Request) {
 			to.Serve(request)
 			to.flush()
 			reply := to.Answer(request)
+			if reply.Log != nil && m.logTime > 0 {
+				m.after(m.logTime, func() { end(reply) })
+				return
+			}
 			m.carry(to, m, func() { end(reply) })
 		})
 	}

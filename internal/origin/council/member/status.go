@@ -66,7 +66,7 @@ func (m *Member) awaited() []string {
 }
 
 func (m *Member) problem() error {
-	switch stranger := cmp.Or(m.foreignProblem(), m.identityProblem()); {
+	switch stranger := cmp.Or(m.foreignProblem(), m.identityProblem(), m.formatProblem()); {
 	case stranger != nil:
 		return stranger
 	case m.seated == nil:
