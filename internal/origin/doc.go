@@ -22,6 +22,7 @@
 //
 // A farm gets an identity with its first change, which logs "this begins farm ID". It refuses that change if the command, or a host of an
 // earlier farm, names an origin that is no member. So a replacement that was started without peers does not become a farm of its own.
+// A lone origin that has only its store's proposals takes an identity once a host that names no other origin has checked in.
 //
 // Members of different farms exchange nothing. An origin turns away a host of another farm, unless its own farm has a majority and as many
 // origins as the host names. The host then moves to the origin's farm. It forgets what the old farm removed, and refuses a name that it has

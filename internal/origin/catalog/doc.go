@@ -5,7 +5,8 @@
 //
 // Every origin and witness has a Catalog, which applies the same Commands in the same order: those of the log in package
 // council. State is the result. Applying a command reads nothing but the state and the command, so all members agree on its
-// Outcome. To add a kind of entry, give Command a field and State.apply a case.
+// Outcome. To add a kind of entry, give Command a field and State.apply a case. Whatever an earlier release would apply differently
+// must depend on State.Format.
 //
 // An operator's command has an ID, and says how many commands had been decided when it began. A repeat of an ID gets the first
 // outcome again. A command that the network has held up is void if it would undo what came after it.

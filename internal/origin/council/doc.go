@@ -15,6 +15,13 @@
 // no peer has a log, when a lone origin gains members, when one voter is left, and when the operator forces it. A log keeps its random identity
 // through all its eras. Logs with different identities never mix, but a blank one gives way.
 //
+// A process has at most one of the log's addresses, and each voter lets one run at a time hold an address: by preference the one that answers
+// its own calls. So neither a name that leads to the wrong member nor a replacement beside the old machine can share a seat.
+//
+// A restore of every member gives a log two histories, between which terms cannot choose. Members then go by the machine's marks. A log that has
+// all of the other's changes, but for those whose loss is accepted, begins an era. Otherwise a waking member takes the running farm's log,
+// and first sets its own aside if that has a change which the other lacks.
+//
 // Invariants, provided that at most one member at a time has lost state and has not yet woken and saved:
 //   - All members of an era apply the same entries.
 //   - A vote or an acknowledgement leaves a member only after what it promises is on the disk. Nothing else waits for the disk.
