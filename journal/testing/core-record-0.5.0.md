@@ -13,32 +13,32 @@ came from reading. Each has a script under its ID, which passes when the trigger
 | N1703 | Wrong answer | R14 | A host counts as warm with only part of a hot set that is over half its cache. Make `--cache-size` at least twice what a boot reads. | `prefetch.Image.Warm` cuts the list, and returns no error. |
 | N1701 | Late reads | R3, R4 | A VM that reads hard on several disks takes its neighbours' bandwidth. With eight disks on 120 Mb/s, a neighbour's reads took 2.9 s, and 0.6 s with the same load on one disk. Count each busy disk as a guest when you size links. | `imagedisk.New` makes a `piece.Guest` for each disk, so each has its own share and reservation. |
 | N1704 | Late reads | R3, R17 | A site's hosts keep to their own origin while its link is full and another site's is idle. Six guests on 64 Mb/s waited 3.3 to 4.2 s. Size each site's origins for all of that site's guests. | `Scheduler.origin` leaves a backed-up origin only for one of the same site. Hedges did not go to the other, probably because `queueAt` gives it the queue that relays report. |
-| N1706 | Memory | M2 | Vhost-user-blk guests with many full queues take a node past `--memory`: 340 MiB of 256 with 24 disks, and 685 of 512 with 56. Give guests `num-queues=2`, or allow 16 MiB for each disk. | `hasPlace` allows 1,024 goroutines for a disk, on top of the buffers that use up the same 4 MiB. |
+| N1706 | Memory | M2 | Vhost-user-blk guests with many full queues take a node past `--memory`: 340 MiB of 256 with 24 disks, and 685 of 512 with 56. Give guests `num-queues=2`, or allow 16 MiB for each disk beyond the first 64 MiB. | `hasPlace` allows 1,024 goroutines for a disk, on top of the buffers that use up the same 4 MiB. |
 | N1707 | Refusal | R10, R14 | A stall of the cache disk for 3 s as a warming begins can make `warm --farm --wait` exit 1. Run it again. | `Cache.Fault` counts its 10 s from an earlier warming's last call, if nothing has been written since. |
 
 ## What held
 
-Two origins, a witness and ten hosts at two sites ran for 860 s in four runs, on three cores, through 731 faults. Machines were killed,
-paused, cut off, frozen and filled, lost power, and had their caches damaged or deleted. The link between the sites was cut too.
+Two origins, a witness and ten hosts at two sites ran for 1,070 s in five runs, on three cores, through 790 faults. Machines were killed,
+paused, cut off, slowed, frozen and filled, lost power, and had their caches damaged or deleted. The link between the sites was cut too.
 
 Each machine had ext4 (ordered or writeback), XFS or Btrfs on a device with a volatile cache. At a power loss, each sector that had been
 written since the last flush got any one of its versions. The cut came during a flush if the device had enough of them.
 
 | What was checked | Count |
 |---|---|
-| Reads, compared byte for byte | 666,253 |
-| Writes | 341,621 |
-| Answers through vhost-user-blk on two queues, and its reconnections | 629,375 and 171 |
-| VMs with three disks, on both protocols at once | 225 |
-| Commits, of first, further and blank disks | 112 |
-| Power losses of hosts, of one member, and of all members | 219, 85 and 2 |
-| Disks resumed after a power loss, with every flushed sector | 454 |
-| Advertisements found on the disk, and again after a power loss | 652,520 and 179,528 |
-| Steps of rotations of the farm's key, with a key for each machine | 77 |
-| Restores of all members from a backup under running guests | 6 |
-| Operations on one shared tag, all linearizable | 2,495 |
+| Reads, compared byte for byte | 827,432 |
+| Writes | 417,067 |
+| Answers through vhost-user-blk on two queues, and its reconnections | 772,365 and 176 |
+| VMs with three disks, on both protocols at once | 280 |
+| Commits, of first, further and blank disks | 167 |
+| Power losses of hosts, of one member, and of all members | 225, 85 and 2 |
+| Disks resumed after a power loss, with every flushed sector | 457 |
+| Advertisements found on the disk, and again after a power loss | 779,345 and 185,072 |
+| Steps of rotations of the farm's key, with a key for each machine | 94 |
+| Restores of all members from a backup under running guests | 8 |
+| Operations on one shared tag, all linearizable | 3,412 |
 
-No read within promise 4 took over 1.2 s. Another 771 did, outside it. Two of the runs failed more machines than that promise allows.
+No read within promise 4 took over 1.2 s. Another 809 did, outside it. Two of the runs failed more machines than that promise allows.
 
 In a run with planted faults, the checker flagged wrong bytes, lost writes, lost pieces, lost images, stale tags and a returned name. It did
 not flag the 12 planted late reads, in a run that also failed too many hosts, so that part was not shown to work.
