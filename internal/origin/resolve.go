@@ -46,8 +46,9 @@ func (o *Origin) resolve(r *http.Request, q originapi.Query) (answer originapi.A
 	}
 	answer, err = o.lookUpAnyhow(r.Context(), question)
 	if errors.Is(err, store.ErrNotFound) && o.catalog.Farm() != "" && len(o.farm.Status().Seats) > 1 {
-		return answer, fmt.Errorf("image %s: %w", q.Name, originapi.ErrNowhere)
-	} else if err != nil {
+		err = fmt.Errorf("image %s: %w", q.Name, originapi.ErrNowhere)
+	}
+	if err != nil {
 		return answer, err
 	} else if !o.offers(answer.Record) {
 		return answer, retry.Later(fmt.Errorf("it has yet to get image %s from another origin, or from a repeat of its publish", answer.Record.Name))

@@ -92,8 +92,8 @@ func (s *State) reach(id string, at time.Time) {
 		return
 	}
 	if h.Woken || len(h.Stretches) == 0 {
-		kept := slices.Clip(h.Stretches[max(0, len(h.Stretches)-keptStretches+1):])
-		h.Stretches, h.Woken = append(kept, Point{h.Decided, fmt.Sprintf("%.8s", id)}), false
+		kept := h.Stretches[max(0, len(h.Stretches)-keptStretches+1):]
+		h.Stretches, h.Woken = slices.Concat(kept, []Point{{h.Decided, fmt.Sprintf("%.8s", id)}}), false
 	}
 	h.Dated = cmp.Or(millis(at), h.Dated)
 	h.Last.ID += "/" + h.Stretches[len(h.Stretches)-1].ID

@@ -58,11 +58,11 @@ func (c *Catalog) Beyond(other *Catalog) string {
 	var changes []string
 	for _, key := range sortedKeys(c.state.Tags) {
 		last := c.state.Tags[key].last()
-		if slices.ContainsFunc(theirs.Tags[key], func(m Move) bool { return m.Number == last.Number && m.Image == last.Image }) {
-			continue
-		} else if last.Image == "" {
+		switch {
+		case slices.ContainsFunc(theirs.Tags[key], func(m Move) bool { return m.Number == last.Number && m.Image == last.Image }):
+		case last.Image == "":
 			changes = append(changes, "untag "+key)
-		} else {
+		default:
 			changes = append(changes, "tag "+last.Image+" "+key)
 		}
 	}
