@@ -112,7 +112,7 @@ func permit(key keys.Holder, c catalog.Command) (catalog.Command, error) {
 		return command, errors.New("a contributor's key may only add images")
 	}
 	command.Tag, command.Remove, command.Retire, command.Pardon = c.Tag, c.Remove, c.Retire, c.Pardon
-	command.Sweep, command.ForgetHosts = c.Sweep, c.ForgetHosts
+	command.Sweep, command.ForgetHosts, command.Answered = c.Sweep, c.ForgetHosts, c.Answered
 	if c.Remove != nil {
 		for _, name := range c.Remove.Names {
 			if err := store.CheckName(name); err != nil {

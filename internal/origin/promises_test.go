@@ -91,3 +91,20 @@ func TestATagCountsOnlyTheOriginsThatHoldItsImage(t *testing.T) {
 		t.Errorf("the move counts %d copies", done.Copies)
 	}
 }
+
+func TestOnlyAnAcknowledgedRollbackLetsAPlainOneFollow(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	client, back := r.client(keys.Publisher), catalog.Tagging{Tag: "latest", Back: true}
+	r.publishTagged("rc1", numbered(1), "latest")
+	r.publishTagged("rc2", numbered(2), "latest")
+	must.Get(client.Tag(t.Context(), back, 0))
+	client.Acknowledge(t.Context(), "latest")
+	r.publishTagged("rc3", numbered(3), "latest")
+	_, err := client.Tag(t.Context(), back, 0)
+	must.Pass(t, err)
+	r.publishTagged("rc4", numbered(4), "latest")
+	_, err = client.Tag(t.Context(), back, 0)
+	wantWords(t, err, "--if rc4")
+	r.wantTag("latest", "rc4")
+}
