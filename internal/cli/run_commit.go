@@ -52,8 +52,7 @@ func (f *jobCommitFlags) farmArguments(line *kong.Context) []string {
 	if origins == "" && config.Typed(line, "origins") {
 		origins = config.None
 	}
-	configFlag := slices.IndexFunc(line.Model.Flags, func(flag *kong.Flag) bool { return flag.Name == "config" })
-	return asArguments(map[string]string{"config": line.FlagValue(line.Model.Flags[configFlag]).(string), "origins": origins, "key": f.Key})
+	return asArguments(map[string]string{"config": configPath(line), "origins": origins, "key": f.Key})
 }
 
 // plan refuses, before the job starts, the settings with which its commit could never work.

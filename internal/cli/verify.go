@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize/english"
 
 	"swarmboot/internal/image/store"
@@ -14,7 +15,7 @@ import (
 )
 
 type verifyCommand struct {
-	Store string    `default:"/var/lib/swarmboot/store" placeholder:"DIR" help:"The store to check. Its origin may be running."`
+	Store string    `placeholder:"DIR" help:"The store to check. Its origin may be running (default: the store that origin would use)."`
 	Farm  farmFlags `embed:""`
 }
 
@@ -29,7 +30,14 @@ type damagedImage struct {
 	Repaired bool   `json:"repaired"`
 }
 
-func (c *verifyCommand) Run(e *env) error {
+func (c *verifyCommand) Run(e *env, line *kong.Context) error {
+	if c.Store == "" {
+		origin, err := originSettings(line)
+		if err != nil {
+			return err
+		}
+		c.Store = origin.Store
+	}
 	if err := store.CheckExists(vfs.OS, c.Store); err != nil {
 		return err
 	}
@@ -58,6 +66,9 @@ func (c *verifyCommand) Run(e *env) error {
 			failures = errors.Join(failures, fmt.Errorf("cannot repair %s: %w", describeDamaged(damage), err))
 		}
 		result.Damaged = append(result.Damaged, damagedImage{damage.Name, damage.Reason, err == nil})
+	}
+	for _, record := range found.Arriving { // another origin may have more of it, and it is no fault if none has all
+		_ = c.repair(e, st, store.Damage{Name: record.Name, Record: record, Removed: true}) // which writes no record
 	}
 	images, err := st.Images()
 	result.Images = len(images)

@@ -21,6 +21,11 @@ The shared check excuses such an image. The message names the whole character.
 
 None.
 
+## Tried
+
+At first `verify` skipped such an image altogether. The history check showed that it then no longer copied what another origin had of
+it. It does that again, and passes whatever comes of it.
+
 ## Test
 
 `TestVerifyAndBackupExcuseAnImageThatWasNeverSafe`, and a case among the syntax errors in `internal/cli/config`.

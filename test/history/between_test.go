@@ -65,7 +65,7 @@ func TestFaultsBetweenBootableAndSafe(t *testing.T) {
 	}
 }
 
-// An origin loses its packs while an early upload is unfinished. Then verify must fail, but only after it has copied what the other
+// An origin loses its packs while an early upload is unfinished. Then verify must copy what the other
 // origin has of that image. The check must catch one that has not.
 func TestVerifyDuringAnEarlyUpload(t *testing.T) {
 	skipInSoak(t)

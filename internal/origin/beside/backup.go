@@ -102,7 +102,20 @@ func (f Folder) copyFrom(ctx context.Context, backup *store.Backup, dir string, 
 	seal, _ := statefile.Read[Seal](f.FS, path, SealVersion) // a copy of a backup is as old as that
 	seal.Taken = cmp.Or(seal.Taken, began)
 	seal.Revocations, _ = f.revocations()
-	return errors.Join(statefile.WriteWithMode(f.FS, path, SealVersion, seal, 0o644), copyProfiles(ctx, backup, dir))
+	return errors.Join(statefile.WriteWithMode(f.FS, path, SealVersion, seal, 0o644), copyProfiles(ctx, backup, dir), f.copyAccess(dir))
+}
+
+// copyAccess lets a group that may publish into the store do so in a restored one. The backup's own folder stays closed to it.
+func (f Folder) copyAccess(dir string) error {
+	entries, err := os.ReadDir(f.Dir)
+	for _, entry := range entries {
+		path := filepath.Join(f.Dir, entry.Name())
+		if original, err := os.Stat(filepath.Join(dir, entry.Name())); err == nil { // some file systems have no owners or modes
+			_ = os.Chown(path, -1, int(original.Sys().(*syscall.Stat_t).Gid))
+			_ = os.Chmod(path, original.Mode()|0o600)
+		}
+	}
+	return err
 }
 
 func checkFolders(dir, out, reuse string) error {

@@ -22,6 +22,8 @@ type Findings struct {
 	// Unrecorded images are whole, and lack only the record that their Damage has.
 	Unrecorded []store.Damage
 	Excused
+	// Arriving has the records of the Unfinished images.
+	Arriving []store.Record
 	// Files is what is wrong with the log and the revocations, which only another member or a backup can replace.
 	Files error
 }
@@ -42,7 +44,10 @@ func (f Folder) Inspect(ctx context.Context, st *store.Store) (Findings, error) 
 		return Findings{}, err
 	}
 	_, keysErr := f.revocations()
-	found := Findings{Excused: Excused{Unfinished: before.unfinished}, Files: errors.Join(before.logErr, keysErr)}
+	found := Findings{Arriving: before.unfinished, Files: errors.Join(before.logErr, keysErr)}
+	for _, record := range found.Arriving {
+		found.Unfinished = append(found.Unfinished, record.Name)
+	}
 	found.Damaged, err = st.Verify(ctx, before.removed...)
 	if err != nil {
 		return Findings{}, err
@@ -104,7 +109,7 @@ type debts struct {
 	removed    []piece.Name            // the digests that a disk may stand on
 	trash      map[piece.Name]string   // the names of removed images that have no record
 	nameless   map[piece.Name][]string // the hosts that use each digest which the log does not keep
-	unfinished []string
+	unfinished []store.Record
 	logErr     error
 }
 
@@ -135,7 +140,7 @@ func (f Folder) owed(st *store.Store) (debts, error) {
 		case s.NeverSafe(record.Name):
 			d.removed = slices.DeleteFunc(d.removed, func(digest piece.Name) bool { return digest == record.Digest })
 			if d.live[record.Name] {
-				d.unfinished = append(d.unfinished, record.Name)
+				d.unfinished = append(d.unfinished, s.WithProvenance(record))
 			}
 		case !d.live[record.Name]:
 			spared, d.trash[record.Digest] = append(spared, record), record.Name

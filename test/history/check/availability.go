@@ -27,6 +27,8 @@ func (c *checker) availability() {
 			c.Judged[rule]++
 		}
 		switch {
+		case cmd.Verb == "verify" && cmd.Exit == exitDone:
+			c.broughtEarlyUploads(cmd)
 		case cmd.Exit == exitDone || slices.ContainsFunc([]string{notFound, wasRemoved, taken, tagged}, cmd.says):
 		case cmd.Exit == exitRetry && strings.Contains(cmd.Error, overtaken) && c.byName[cmd.Name] != nil && c.byName[cmd.Name].doomed < cmd.End:
 			c.Judged["publishes overtaken by a removal"]++
@@ -44,8 +46,21 @@ func (c *checker) availability() {
 	}
 }
 
+// broughtEarlyUploads checks that a verify which passed has copied all that the other origin had of each early image.
+func (c *checker) broughtEarlyUploads(verify Command) {
+	for _, cmd := range c.Commands {
+		if !cmd.Early || cmd.Start >= verify.Start {
+			continue
+		}
+		c.Judged["verifies during an early upload"]++
+		if slices.ContainsFunc(c.Repairs, func(r Repair) bool { return r.overlaps(verify.Span) && slices.Contains(r.Neglected, cmd.Name) }) {
+			c.violate(KeptImages, "%v left out pieces of %s that the other origin had", verify, cmd.Name)
+		}
+	}
+}
+
 // lacksOnlyEarlyUploads reports whether a verify failed only for pieces that an early publish had yet to bring to the other origin.
-// It must say so then, but it must still repair all that it can of the same image.
+// It must still repair all that it can of the same image.
 func (c *checker) lacksOnlyEarlyUploads(verify Command) bool {
 	complaints := strings.Split(verify.Error, "cannot repair ")[1:]
 	for _, complaint := range complaints {
