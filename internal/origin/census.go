@@ -27,6 +27,7 @@ type census struct {
 	longestPause time.Duration // before a failed repair is tried again
 	begun        chan struct{} // closed once the images that were there at the start are counted
 	taking       sync.Mutex
+	unread       sync.Map // the store.Record, by name, of each image that was recorded before it was reread
 
 	mu     sync.Mutex
 	counts map[piece.Name]count // by digest
@@ -200,7 +201,7 @@ func (c *census) whole(digest piece.Name) bool {
 // correct leaves Held only on the images that are whole.
 func (c *census) correct(images []catalog.Listing) []catalog.Listing {
 	for i, image := range images {
-		images[i].Held = image.Held && c.whole(image.Digest)
+		images[i].Held = image.Held && c.whole(image.Digest) && (image.Stage != catalog.Safe || !c.isUnread(image.Name))
 	}
 	return images
 }

@@ -75,6 +75,7 @@ func (o *Origin) finish(record store.Record) error {
 			return err
 		}
 		o.reread.Store(record.Name, nil)
+		o.census.unread.Delete(record.Name)
 	}
 	if o.countRereaders(record.Name) < min(pending.Rereaders, o.catalog.Summary().Origins) {
 		return nil

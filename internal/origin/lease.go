@@ -11,16 +11,17 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 )
 
-// maxLeases bounds the publishes under way.
+// maxLeases bounds the publishers' uploads under way, and apart from them the contributors', so that those can hold up no release.
 const maxLeases = 16
 
 // leases are the publishes under way.
 type leases struct {
-	places *semaphore.Weighted
-	open   sync.Map // *lease, by its ID
+	places, contributors *semaphore.Weighted
+	open                 sync.Map // *lease, by its ID
 }
 
 // A lease is one publish's.
@@ -45,10 +46,14 @@ func (o *Origin) lease(w http.ResponseWriter, r *http.Request) error {
 		return refused("the lease has no ID")
 	}
 	if !o.leases.hasPlace(id) {
-		if err := o.leases.places.Acquire(r.Context(), 1); err != nil {
+		places := o.leases.places
+		if callerOf(r.Context()).Role == keys.Contributor {
+			places = o.leases.contributors
+		}
+		if err := places.Acquire(r.Context(), 1); err != nil {
 			return err
 		}
-		defer o.leases.places.Release(1)
+		defer places.Release(1)
 	}
 	held, err := o.store.NewLease(r.Context())
 	if err != nil {
@@ -90,6 +95,15 @@ func (all *leases) of(r *http.Request) (*lease, error) {
 func (all *leases) haveReadied(digest piece.Name) bool {
 	for _, held := range all.open.Range {
 		if held.(*lease).extent(digest) != "" {
+			return true
+		}
+	}
+	return false
+}
+
+func (all *leases) haveRead(digest piece.Name) bool {
+	for _, held := range all.open.Range {
+		if held.(*lease).extent(digest) == originapi.Sound {
 			return true
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -55,6 +56,38 @@ func TestGCBesideAPublishFreesOnlyWhatThatDoesNotReuse(t *testing.T) {
 	}
 }
 
+func TestContributorsHoldUpNoRelease(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	contributor := context.WithValue(t.Context(), callerKey{}, caller{Holder: keys.Holder{Role: keys.Contributor}})
+	for i := range maxLeases {
+		r.origins[0].holdLeaseAs(contributor, fmt.Sprint(i))
+	}
+	r.origins[0].holdLease(t.Context())
+}
+
+func TestAnOriginThatWasDroppedBetweenTheStagesReadsBeforeItCounts(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	s, record := r.origins[1], r.publish("first", tinyImage)
+	record.Name = "second"
+	must.Get(s.ready(s.holdLease(t.Context()), originapi.Ready{Record: record, Extent: originapi.Whole}))
+	record = s.order(catalog.Command{Bind: &catalog.Binding{Record: record, Rereaders: 2}}).Image
+	must.Pass(t, s.shelve(record))
+	var read atomic.Bool
+	s.failOn(func(op crashfs.Op) bool {
+		if op.Kind == crashfs.Read && strings.Contains(op.Path, "/packs/") {
+			read.Store(true)
+		}
+		return false
+	})
+	s.order(catalog.Command{Bind: &catalog.Binding{Record: record}})
+	eventually(t, "the origin holds the image", func() bool { return s.census.correct(s.catalog.Listings())[1].Held })
+	if !read.Load() {
+		t.Error("it counts as holding an image that it has not read")
+	}
+}
+
 func TestNoNameIsBoundToPiecesThatGCHasFreed(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)
@@ -77,8 +110,10 @@ func (s *site) holdLeaseAs(ctx context.Context, id string) *http.Request {
 	t := s.rig.t
 	var leasing sync.WaitGroup
 	t.Cleanup(leasing.Wait)
-	request := httptest.NewRequestWithContext(context.WithValue(ctx, callerKey{}, caller{Holder: keys.Holder{Role: keys.Publisher}}),
-		http.MethodPost, originapi.PathLease+"?lease="+id, nil)
+	if ctx.Value(callerKey{}) == nil {
+		ctx = context.WithValue(ctx, callerKey{}, caller{Holder: keys.Holder{Role: keys.Publisher}})
+	}
+	request := httptest.NewRequestWithContext(ctx, http.MethodPost, originapi.PathLease+"?lease="+id, nil)
 	leasing.Go(func() { _ = s.lease(patientWriter{httptest.NewRecorder()}, request) })
 	eventually(t, "the lease is open", func() bool {
 		lease, _ := s.leases.of(request)

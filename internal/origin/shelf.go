@@ -190,6 +190,7 @@ func (o *Origin) shelve(record store.Record) error {
 	var reserving sync.WaitGroup
 	defer reserving.Wait()
 	reserving.Go(func() { _ = o.keepRoom() }) // the timer logs any failure
+	o.noteIfUnread(record)
 	if err := o.store.WithSpareRoom(func() error { return o.store.Restore(o.catalog.WithProvenance(record)) }); err != nil {
 		return err
 	}

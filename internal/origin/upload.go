@@ -128,6 +128,9 @@ func (o *Origin) ready(r *http.Request, asked originapi.Ready) (none struct{}, _
 	default:
 		err = refused("no upload has the extent %.20q", asked.Extent)
 	}
+	if err == nil && asked.Extent == originapi.Sound && o.catalog.HoldsDigest(record.Name, record.Digest) {
+		o.census.unread.Delete(record.Name)
+	}
 	if err == nil {
 		err = o.store.SyncPacks()
 	}
