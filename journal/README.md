@@ -223,6 +223,7 @@ Entries name releases by commit or by order:
 | [council](council.md) | A Raft log whose members repair old and empty disks before they vote, and wait for a disk only to acknowledge. | Yes. |
 | [two-histories](two-histories.md) | After a restore, members choose between logs by the users' changes, and keep the one that loses. | Yes. |
 | [departing-hosts](departing-hosts.md) | A host leaves by ending its ID, and an ephemeral one lapses by the clock of the log. | Yes. |
+| [tag-order](tag-order.md) | Every publish promises its tags in its first entry, and a repeat voids what is older without entering the history. | Yes. |
 | [labels](labels.md) | Labels stay off the records that hosts get, sizes are worked out on demand, and a repeated `tag --back` undoes nothing more. | Yes. |
 | [backups](backups.md) | A backup copies packs with no lock, keeps `gc` away for the last few, and is always a new folder. | Yes. |
 

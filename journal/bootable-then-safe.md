@@ -1,5 +1,7 @@
 # Bootable, then safe
 
+Since [X113](bugs/X113-bootable-before-whole.md), the name waits for the first origin's rereading again, except under `--early`. The figures here are from before that.
+
 ## The problem
 
 Since [X3](bugs/X3-publish-trusts-rotten-piece.md), each origin reads from its device every piece that a release reuses, and the name waited for that. For a next

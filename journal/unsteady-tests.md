@@ -139,7 +139,7 @@ Three causes in 50 runs, two of them seen once, suggest that more remain.
 
 ### A soak on overloaded cores
 
-Up to four runs of the history test and two of the origin's, those under the race detector, shared eight cores. The machine's load was about 200. None of these failures is mended.
+Up to four runs of the history test and two of the origin's, those under the race detector, shared eight cores. The machine's load was about 200. [X158](bugs/X158-tests-on-overloaded-cores.md) has what was found later.
 
 | Test | Failed | What is known |
 |---|---|---|

@@ -36,7 +36,7 @@
 //
 // # Collection
 //
-// Besides what its flags keep, gc spares an image that will get a tag when it is safe, and whatever a host that does not answer within
+// Besides what its flags keep, gc spares an image that is still to get a promised tag, and whatever a host that does not answer within
 // 3 s could have attached. Only safe images count toward --keep-last, and a commit counts as a release once it has had a tag.
 //
 // A client that reads an image and is no host keeps a request open to every origin. These holds are only in memory, and gc learns of

@@ -18,9 +18,7 @@
 //	                                   +--a disk uses it---+
 //
 // A live name has two stages. A publish first binds it as bootable, and binds it again as safe once the origins have read the pieces
-// that it reuses. If the publisher is gone, an origin proposes the second entry. A commit, a proposal and a repeated publish make
-// only the second. Tags point only at safe images, so a publish's tags are Pending in between. Their moves count as made at the first
-// entry: it voids the commands that were on their way, and any later move stands.
+// that it reuses. If the publisher is gone, an origin proposes the second entry. A commit and a proposal are safe at once.
 //
 // A name has one digest for good, and never becomes free again. Removed and released images are the trash: no host can attach
 // them, and every origin keeps their data.
@@ -33,6 +31,15 @@
 // The order of binding is not always age: after a restore, a recovery or a join, an old image is bound anew. So an image that the log
 // has adopted from a store replaces another only if their dates agree. If an earlier log may have served it, every absent host claims
 // it. After lost history, a host that is away claims every image until it speaks.
+//
+// # A tag's order
+//
+// Tags point only at safe images that an origin has recorded. So every publish makes a Promise of its tags in its first entry, and
+// moves them in its last. The move counts as made at the first. gc spares the image meanwhile, and untag finds the tag.
+//
+// Promises, moves and repeats all void the commands that began before them. Only a change enters the tag's history, and its Turn
+// has the rest. A publish that still runs yields to an operator and to a newer image. The origins keep the promise of one that is
+// gone, unless any move or repeat has a later place.
 //
 // # Hosts
 //

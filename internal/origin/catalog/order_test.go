@@ -163,7 +163,7 @@ func (m *tagModel) deliver() {
 
 // rollBack runs a plain rollback, whose answer may be lost. The next one is then its repeat.
 func (m *tagModel) rollBack() {
-	outcome := m.send(m.begin(back("")))
+	outcome := m.send(m.begin(Command{Tag: &Tagging{Tag: "latest", Back: true, Answers: true}}))
 	if outcome.Err() != nil {
 		return
 	}

@@ -67,6 +67,8 @@ type Tagging struct {
 	Image Ref    `json:"image,omitzero"`
 	// Back undoes the tag's last move, in place of Image. If that was itself undoing one, going further back needs If.
 	Back bool `json:"back,omitempty"`
+	// Answers says that Command.Answered will follow a rollback without If, which it never does from a program of 0.5.0.
+	Answers bool `json:"answers,omitempty"`
 	// If, unless it is zero, is the image that the tag must point at, or NoImage.
 	If Ref `json:"if,omitzero"`
 }

@@ -86,7 +86,7 @@ func (s *State) repeatTagging(c Command, t Tagging) ([]Tagged, error) {
 func (s *State) noteRollback(t Tagging) {
 	s.turn(t.Tag, func(turn *Turn) {
 		turn.Unanswered = 0
-		if t.If.Name == "" {
+		if t.If.Name == "" && t.Answers {
 			turn.Unanswered = s.History.Decided
 		}
 	})

@@ -51,15 +51,14 @@ func TestNoRepeatUndoesASecondMove(t *testing.T) {
 
 func TestGoingBackSkipsWhatWasRolledBack(t *testing.T) {
 	f := farmWithReleases(t, 3)
-	goBack := func() { f.do(back("")); f.do(Command{Answered: "latest"}) }
-	goBack()
+	f.do(back(""))
 	f.do(binding("rc3", "latest")) // its job is run again
 	f.expectTag("latest", "rc2")
 	f.do(binding("rc4", "latest"))
-	goBack()
+	f.do(back(""))
 	f.expectTag("latest", "rc2")
 	f.do(tagging("", "latest"))
-	goBack()
+	f.do(back(""))
 	f.expectTag("latest", "rc2")
 	f.do(removal("rc1"))
 	f.expectFinalRefusal(f.begin(back("rc2")), "rc1 was removed")

@@ -18,7 +18,9 @@ type Tagged struct {
 }
 
 // Tag moves a tag. That needs a majority of the members, and one origin that holds the image, or as many as least.
+// Acknowledge must follow a rollback that names no image.
 func (c *Client) Tag(ctx context.Context, t catalog.Tagging, least int) (Tagged, error) {
+	t.Answers = t.Back
 	deletes := t.Image.Name == "" && !t.Back
 	q, err := c.convene(ctx, cmp.Or(least, 1), Purpose{Freeing: deletes}) // a tag keeps its image from rm
 	if err != nil {
