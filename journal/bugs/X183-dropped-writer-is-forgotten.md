@@ -6,7 +6,7 @@ A lead from an earlier model tester's report.
 
 ## How it showed
 
-A client wrote, and then sent a broken request. The node dropped it and listed no client, so another process could write, or a
+A client writes, and then sends a broken request. The node dropped it and listed no client, so another process could write, or a
 `detach` could delete the disk.
 
 ## Cause

@@ -6,7 +6,7 @@ A lead from an earlier model tester's report.
 
 ## How it showed
 
-Tests of the node and of the device showed no trouble in either case.
+A tester saw two jobs whose sockets had been deleted fail with no trouble. The second case was found by reading.
 
 ## Cause
 
