@@ -18,6 +18,9 @@ import (
 	"swarmboot/test/history/check"
 )
 
+// guestsTrouble matches commit's warning of an error that a guest once had, which is not why the command failed.
+var guestsTrouble = regexp.MustCompile(`(?m)^.*level=WARN msg="committing a disk that has been in trouble".*\n`)
+
 // result is the part of the commands' JSON that the record keeps.
 type result struct {
 	URI       string          `json:"uri"`
@@ -73,7 +76,7 @@ func (f *farm) commandUntil(ctx context.Context, signal syscall.Signal, c check.
 	if c.Exit == 0 {
 		out = f.parse(&c, text)
 	} else {
-		c.Error, c.Unknown = err.Error(), c.Exit < 0 || strings.Contains(text, `{"outcome":"unknown"}`)
+		c.Error, c.Unknown = guestsTrouble.ReplaceAllString(err.Error(), ""), c.Exit < 0 || strings.Contains(text, `{"outcome":"unknown"}`)
 		if names := removedBeforeFailure.FindStringSubmatch(c.Error); names != nil {
 			c.Removed = strings.Split(names[1], ", ")
 		}
