@@ -20,12 +20,7 @@ type file struct {
 
 	mu         sync.Mutex
 	attributes fuse.Attr
-	// uncached takes the page cache away, which lets writes run side by side. The first opener chooses it with O_DIRECT, for all who
-	// open the file before it is idle again, since the kernel does not keep cached and uncached handles coherent.
-	uncached bool
 }
-
-const uncachedHandle = 1
 
 func newFile(f File, node *connection) *file {
 	attributes := fuse.Attr{
@@ -77,20 +72,14 @@ func (f *file) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) 
 	return fuse.OK
 }
 
-// Open returns once the node counts the disk as used. The kernel then drops what it has cached, since another process may have written.
+// Open returns once the node counts the disk as used. Reads and writes pass the page cache by, since nothing could
+// clear it in time for a write through a socket.
 func (f *file) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	if f.readOnly && in.Flags&syscall.O_ACCMODE != syscall.O_RDONLY {
 		return fuse.EROFS
 	}
-	out.OpenFlags = fuse.FOPEN_NOFLUSH
-	f.mu.Lock()
-	if f.node.countOpens(1) == 1 {
-		f.uncached = in.Flags&syscall.O_DIRECT != 0
-	}
-	if f.uncached {
-		out.Fh, out.OpenFlags = uncachedHandle, out.OpenFlags|fuse.FOPEN_DIRECT_IO|fuse.FOPEN_PARALLEL_DIRECT_WRITES
-	}
-	f.mu.Unlock()
+	out.OpenFlags = fuse.FOPEN_NOFLUSH | fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES
+	f.node.countOpens(1)
 	status := f.node.do(in.Pid, func(*nbd.Client) error { return nil })
 	if !status.Ok() {
 		f.node.countOpens(-1)
@@ -122,10 +111,8 @@ func (f *file) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, 
 	return uint32(len(p)), f.node.do(in.Pid, func(c *nbd.Client) error { return write(c, p, int64(in.Offset)) })
 }
 
-// isDurable reports whether a write needs FUA. The kernel sends an fsync after a write through the page cache, but not after every write that passes it by.
-func isDurable(in *fuse.WriteIn) bool {
-	return (in.Fh == uncachedHandle || in.Flags&syscall.O_DIRECT != 0) && in.Flags&syscall.O_DSYNC != 0
-}
+// isDurable reports whether a write needs FUA. The kernel sends no fsync after a write that passes the page cache by.
+func isDurable(in *fuse.WriteIn) bool { return in.Flags&syscall.O_DSYNC != 0 }
 
 func (f *file) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	return f.node.do(in.Pid, (*nbd.Client).Flush)

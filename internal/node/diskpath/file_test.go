@@ -113,8 +113,8 @@ func TestEveryWayToSyncReachesTheNode(t *testing.T) {
 	f := newFile(File{Size: 4096}, connect(t.Context(), nbd.URI("", socket), time.Minute, new(relay).setPipeline))
 
 	var first, second fuse.OpenOut
-	f.Open(nil, &fuse.OpenIn{Flags: syscall.O_RDWR | syscall.O_DIRECT}, &first)
-	f.Open(nil, &fuse.OpenIn{Flags: syscall.O_RDWR}, &second)
+	f.Open(nil, &fuse.OpenIn{Flags: syscall.O_RDWR}, &first)
+	f.Open(nil, &fuse.OpenIn{Flags: syscall.O_RDWR | syscall.O_DIRECT}, &second)
 	if first != second || first.OpenFlags&fuse.FOPEN_DIRECT_IO == 0 {
 		t.Errorf("both handles should be uncached, but are %+v and %+v", first, second)
 	}
@@ -123,7 +123,7 @@ func TestEveryWayToSyncReachesTheNode(t *testing.T) {
 			t.Fatalf("a write over the end gave %d, %v", n, status)
 		}
 	}
-	f.Write(nil, &fuse.WriteIn{Flags: syscall.O_DSYNC | syscall.O_DIRECT}, make([]byte, 512)) // on a cached handle
+	f.Write(nil, &fuse.WriteIn{Flags: syscall.O_DSYNC | syscall.O_DIRECT}, make([]byte, 512))
 	if status := f.Fsync(nil, new(fuse.FsyncIn)); !status.Ok() || len(seen) != 4 {
 		t.Fatalf("fsync gave %v, after %d requests", status, len(seen))
 	}

@@ -47,7 +47,8 @@ func newRelay(ctx context.Context, f File, device int) *relay {
 	r := &relay{device: device, size: uint64(f.Size)}
 	node := connect(ctx, nbd.URI("", f.Socket), time.Duration(f.DelaySeconds)*time.Second, r.setPipeline)
 	r.protocol = fuse.NewProtocolServer(newFile(f, node), &fuse.MountOptions{
-		MaxWrite: maxWrite, MaxBackground: 64, DisableXAttrs: true, ExplicitDataCacheControl: true, ExtraCapabilities: fuse.CAP_ASYNC_DIO,
+		MaxWrite: maxWrite, MaxBackground: 64, DisableXAttrs: true, ExplicitDataCacheControl: true,
+		ExtraCapabilities: fuse.CAP_ASYNC_DIO | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
 	})
 	return r
 }
