@@ -100,6 +100,12 @@ are within the noise. Writes of 64 KiB lost about a sixth against threads.
 
 Polling for 50 µs before each sleep (7846da45) took single small reads to 0.41 s (0.39 to 0.48), and gained nothing else. It keeps a processor busy, so it was taken out.
 
+### No page cache, one writer and a holder
+
+Since 0.6.0 every handle passes the page cache by ([X172](bugs/X172-open-file-misses-write.md)), so the rows "through the page cache" above no longer apply.
+The server refuses a second writer ([X115](bugs/X115-two-writers-on-one-file.md)), and a second process outlasts it ([X133](bugs/X133-file-server-killed.md)).
+"The node needed no change" was wrong: it must count the server for each disk separately ([N1613](bugs/N1613-file-and-drive-bar-each-other.md)).
+
 ## The libvirt hook
 
 It is a command, since a script would have to parse XML with `sed`. It never uses `--fresh`, which would delete a kept disk, and it puts `libvirt-`

@@ -242,7 +242,7 @@ func (c *attachCommand) Run(e *env, line *kong.Context) error {
 	if err != nil {
 		return err
 	}
-	disk, err := c.attach(e, line, nodeapi.Attach{VM: c.VM, Fence: socket != ""})
+	disk, err := c.attach(e, line, nodeapi.Attach{VM: c.VM, Fence: socket != "", File: string(file)})
 	if err != nil {
 		return err
 	}

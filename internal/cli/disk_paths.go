@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -20,7 +19,6 @@ import (
 	"swarmboot/internal/node/hypervisor"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/process"
-	"swarmboot/internal/platform/retry"
 )
 
 // diskPath is the resolved value of --socket or --file. It is "" without either.
@@ -143,7 +141,7 @@ func (p diskPath) link(ctx context.Context, disk nodeapi.Disk, vhostUser bool) (
 	return linked, nil
 }
 
-// serveFiles starts the process that serves a VM's disks as files, unless one does already. That process ends with the disk, or through stop.
+// serveFiles starts the processes that serve a VM's disks as files, unless some do already. They end with the disk, or through stop.
 func (f *diskFlags) serveFiles(ctx context.Context, path diskPath, disk nodeapi.Disk) (stop func(), _ error) {
 	owner, err := f.fileOwner(ctx)
 	if err != nil {
@@ -153,7 +151,7 @@ func (f *diskFlags) serveFiles(ctx context.Context, path diskPath, disk nodeapi.
 	if err != nil {
 		return nil, err
 	}
-	server := exec.Command("/proc/self/exe", serveFilesVerb, "--config="+os.DevNull, "--data="+data)
+	server := fileProcess(holdFilesVerb, "--config="+os.DevNull, "--data="+data)
 	if f.nodeIsOurs {
 		server.Args = append(server.Args, fmt.Sprint("--ends-with=", os.Getpid()))
 	}
@@ -169,8 +167,6 @@ func (f *diskFlags) serveFiles(ctx context.Context, path diskPath, disk nodeapi.
 	if served {
 		return func() {}, nil
 	}
-	// It holds no terminal, folder or pipe of ours, and heeds none of our settings.
-	server.Args[0], server.Dir, server.Env = "swarmboot", "/", []string{"PATH=" + os.Getenv("PATH")}
 	server.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	output, err := server.StdoutPipe()
 	if err != nil {
@@ -180,8 +176,8 @@ func (f *diskFlags) serveFiles(ctx context.Context, path diskPath, disk nodeapi.
 	if err := server.Start(); err != nil {
 		return nil, err
 	}
-	stop = func() { _, _ = server.Process.Signal(syscall.SIGTERM), server.Wait() } // it may have ended with the disk
-	said, _ := io.ReadAll(output)                                                  // a failure cuts the last word off
+	stop = func() { _, _ = syscall.Kill(-server.Process.Pid, syscall.SIGTERM), server.Wait() } // they may have ended with the disk
+	said, _ := io.ReadAll(output)                                                              // a failure cuts the last word off
 	if !bytes.HasSuffix(said, []byte(filesReady)) {
 		stop()
 		return nil, fmt.Errorf("serving the disk as a file: %s", bytes.TrimSpace(said))
@@ -189,54 +185,15 @@ func (f *diskFlags) serveFiles(ctx context.Context, path diskPath, disk nodeapi.
 	return stop, nil
 }
 
-// removeFiles takes away the files of a disk that has been deleted or kept, also if their server has died.
+// removeFiles takes away the files of a disk that has been deleted or kept, also if their server has died or the host has restarted.
 func removeFiles(ctx context.Context, e *env, disk *nodeapi.Disk) {
-	if err := diskpath.Remove(ctx, socketsOf(disk)...); err != nil {
+	err := diskpath.Remove(ctx, socketsOf(disk)...)
+	if disk != nil && disk.File != "" {
+		for _, d := range disk.All() {
+			err = errors.Join(err, diskpath.RemoveMountPoint(ctx, diskPath(disk.File).of(d.Name)))
+		}
+	}
+	if err != nil {
 		e.log.Warn("leaving the disk's file to its server", "err", err)
 	}
-}
-
-const (
-	serveFilesVerb = "serve-files"
-	filesReady     = "ready\n"
-)
-
-func isFileServer(id process.ID) bool { return slices.Index(id.Arguments(), serveFilesVerb) == 1 }
-
-// serveFilesCommand is the process that serveFiles starts.
-type serveFilesCommand struct {
-	dataFlag
-	EndsWith int             `env:"-" placeholder:"PID" help:"Remove the files when this process ends, which is the parent."`
-	VM       string          `arg:"" name:"vm" help:"The VM's name."`
-	Files    []diskpath.File `arg:"" help:"Its files."`
-}
-
-func (c *serveFilesCommand) Run(e *env) error {
-	_ = os.WriteFile("/proc/self/comm", []byte(serveFilesVerb), 0) // only messages and ps would lose by a failure, and call it exe
-	null, err := os.OpenFile(os.DevNull, os.O_WRONLY, 0)
-	if err != nil {
-		return err
-	}
-	defer null.Close()
-	ready := func() {
-		fmt.Print(filesReady)
-		_, _ = syscall.Dup3(int(null.Fd()), 1, 0), syscall.Dup3(int(null.Fd()), 2, 0) // all three are open
-	}
-	ctx, stop := context.WithCancel(e.ctx)
-	defer stop()
-	go func() {
-		for c.EndsWith != 0 && retry.Sleep(ctx, lookEvery/5) {
-			if os.Getppid() != c.EndsWith {
-				stop()
-			}
-		}
-	}()
-	return diskpath.Serve(ctx, c.Files, ready, func() bool {
-		disk, err := c.node().Disk(e.ctx, c.VM)
-		if err != nil {
-			_, err := os.Stat(c.Data)
-			return errors.Is(err, os.ErrNotExist)
-		}
-		return disk == nil || disk.Refused == "" && disk.Socket != c.Files[0].Socket
-	})
 }

@@ -18,6 +18,7 @@ type hostCommands struct {
 	Warm   warmCommand   `cmd:"" help:"Fetch what an image's boots read, ahead of any guest."`
 
 	LibvirtHook libvirtHookCommand `cmd:"" name:"libvirt-hook" help:"As libvirt's hook, give a domain the disk that its metadata names."`
+	HoldFiles   holdFilesCommand   `cmd:"" name:"hold-files" hidden:"" help:"Mount a VM's disks as files, and keep their server running."`
 	ServeFiles  serveFilesCommand  `cmd:"" name:"serve-files" hidden:"" help:"Serve a VM's disks as files, for attach and run."`
 }
 

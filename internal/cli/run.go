@@ -87,7 +87,7 @@ func (c *runCommand) Run(e *env, line *kong.Context) error {
 		return err
 	}
 	// A disk that may be committed must outlast a job that cannot reach its node, or is killed.
-	request := nodeapi.Attach{VM: vm, UntilExit: true, KeepOnFailure: c.KeepOnFailure || len(commits) > 0, Pending: c.Resume, Commits: len(commits) > 0}
+	request := nodeapi.Attach{VM: vm, File: string(file), UntilExit: true, KeepOnFailure: c.KeepOnFailure || len(commits) > 0, Pending: c.Resume, Commits: len(commits) > 0}
 	disk, err := c.attach(e, line, request)
 	if err != nil {
 		return err

@@ -129,6 +129,8 @@ func TestAFileOutlivesRestartsAndEndsWithItsDisk(t *testing.T) {
 	for range 2 {
 		o.run("attach rc --vm vm --file disk --disk data=blank:1MiB", o.path("disk")+"\n"+o.path("disk.data"))
 	}
+	tool(t, "fallocate", "--punch-hole", "--offset=6MiB", "--length=1MiB", o.path("disk"))
+	clear(want[6*mib : 7*mib])
 	guest := o.startQemuIO("-f", "raw", o.path("disk"))
 	for i, end := range []func(rig.Group) error{rig.Group.Stop, rig.Group.Kill} {
 		guest.write(want, 1+2*i)()
@@ -138,8 +140,6 @@ func TestAFileOutlivesRestartsAndEndsWithItsDisk(t *testing.T) {
 		answered()
 	}
 	o.fails("detach vm", 75, "process")
-	tool(t, "fallocate", "--punch-hole", "--offset=6MiB", "--length=1MiB", o.path("disk"))
-	clear(want[6*mib : 7*mib])
 	if _, err := probe.Output(probe.Command(t.Context(), "truncate", "--size=0", o.path("disk"))); err == nil {
 		t.Error("the file was truncated")
 	}
@@ -221,7 +221,7 @@ func TestAJobWhoseFilesServerDiesIsNotCommitted(t *testing.T) {
 	cmd.Stderr = &said
 	must.Pass(t, cmd.Start())
 	o.until("the job has opened its file", func() bool { return !o.lacks("opened") })
-	must.Pass(t, syscall.Kill(o.diskOfVM().Processes[0].PID, syscall.SIGKILL))
+	must.Pass(t, syscall.Kill(-must.Get(syscall.Getpgid(o.diskOfVM().Processes[0].PID)), syscall.SIGKILL)) // with the process that would replace it
 	if err := cmd.Wait(); err == nil || !o.diskOfVM().Kept || !o.lacks("disk") {
 		t.Errorf("the job should fail, keep its disk and leave no file, but gave %v: %s", err, &said)
 	}

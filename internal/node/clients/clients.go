@@ -50,6 +50,31 @@ type client struct {
 	passes  []*Pass // one for each connection
 	cutOff  bool    // the node or an earlier run of it dropped its connection, and it has not reconnected and hung up since
 	cutFrom uint64  // the disks to which that applies, as in marker
+	only    uint64  // the disk that a file server's entry stands for; 0 for any other process, and if the VM has one disk
+}
+
+// FileServer is the name of a process that serves disks as files. It is a client of each disk separately, since the guest that it
+// stands for may reach the VM's other disks by itself.
+const FileServer = "serve-files"
+
+func newClient(m marker) *client {
+	c := &client{marker: m}
+	if m.disks != 0 && m.id.Name() == FileServer {
+		c.only = m.disks
+	}
+	return c
+}
+
+// rivals reports whether at most one of two clients may write. It needs the set's lock.
+func (c *client) rivals(other *client) bool {
+	return c != other && (c.only|other.only == 0 || c.disks&other.disks != 0)
+}
+
+// sharedWithWriter reports whether another process writes to one of these disks, where either of the two is a file server. It needs s.mu.
+func (s *Set) sharedWithWriter(c *client, disks uint64) bool {
+	return slices.ContainsFunc(s.clients, func(other *client) bool {
+		return other.role == Writer && other.id.PID != c.id.PID && c.only|other.only != 0 && other.disks&disks != 0
+	})
 }
 
 // Set is the clients of one disk.
@@ -83,7 +108,9 @@ func Load(disk vfs.FS, dir string, past Past, v1Namespace uint64, log *slog.Logg
 		if m.id.OutOfSight() {
 			s.doubt.unseen = append(s.doubt.unseen, m)
 		} else {
-			s.clients = append(s.clients, &client{marker: m, cutOff: true, cutFrom: m.disks})
+			c := newClient(m)
+			c.cutOff, c.cutFrom = true, m.disks
+			s.clients = append(s.clients, c)
 		}
 	}
 	if err != nil || len(s.doubt.unseen) > 0 {
@@ -238,11 +265,18 @@ func await(ctx context.Context, done func() bool) bool {
 
 // Admit counts a connection of a process, and returns nil after Close. A new process waits up to PartingTime for the writer to go,
 // and otherwise becomes a reader. It waits longer for a client that has hung up, until that client's last requests are done.
-func (s *Set) Admit(ctx context.Context, id process.ID) *Pass {
+func (s *Set) Admit(ctx context.Context, id process.ID) *Pass { return s.admitPatiently(ctx, id, 0) }
+
+// AdmitTo is Admit for one of a VM's several disks. A client that is cut off must come back to each.
+func (s *Set) AdmitTo(ctx context.Context, id process.ID, slot int) *Pass {
+	return s.admitPatiently(ctx, id, 1<<slot)
+}
+
+func (s *Set) admitPatiently(ctx context.Context, id process.ID, disk uint64) *Pass {
 	var pass *Pass
-	for !await(ctx, func() bool { pass = s.admit(id, false); return pass != nil }) {
+	for !await(ctx, func() bool { pass = s.admit(id, disk, false); return pass != nil }) {
 		if ctx.Err() != nil || !s.has((*client).leaving) {
-			return s.admit(id, true)
+			return s.admit(id, disk, true)
 		}
 	}
 	return pass
@@ -285,20 +319,22 @@ func (c *client) gone() bool {
 	return len(c.passes) > 0 && !slices.ContainsFunc(c.passes, (*Pass).open)
 }
 
-func (s *Set) admit(id process.ID, asReader bool) *Pass {
+func (s *Set) admit(id process.ID, disk uint64, asReader bool) *Pass {
+	c := newClient(marker{id: id, role: Open, disks: disk})
 	s.mu.Lock()
 	defer s.unlockAndAwaitNotes()
 	if s.closed {
 		return nil
 	}
 	s.prune()
-	i := slices.IndexFunc(s.clients, func(c *client) bool { return c.id.PID == id.PID && c.id.Alive() })
+	i := slices.IndexFunc(s.clients, func(known *client) bool {
+		return known.id.PID == id.PID && known.id.Alive() && (known.only == 0 || known.only&disk != 0)
+	})
 	if i < 0 {
 		if !asReader && slices.ContainsFunc(s.clients, (*client).goneUndecided) {
 			return nil
 		}
-		c := &client{marker: marker{id: id, role: Open}}
-		if slices.ContainsFunc(s.clients, func(c *client) bool { return c.role == Writer }) {
+		if slices.ContainsFunc(s.clients, func(other *client) bool { return other.role == Writer && c.rivals(other) }) {
 			if !asReader {
 				return nil
 			}
@@ -308,9 +344,14 @@ func (s *Set) admit(id process.ID, asReader bool) *Pass {
 		s.noteMarker(c.marker)
 		i, s.clients = len(s.clients), append(s.clients, c)
 	}
-	c := s.clients[i]
-	pass := &Pass{set: s, client: c, readOnly: c.role == Reader}
+	c = s.clients[i]
+	shared := s.sharedWithWriter(c, disk)
+	if shared && !asReader && c.role != Reader {
+		return nil
+	}
+	pass := &Pass{set: s, client: c, disk: disk, readOnly: c.role == Reader || shared}
 	c.passes = append(c.passes, pass)
+	s.remark(c, c.role)
 	return pass
 }
 
@@ -342,7 +383,7 @@ func (s *Set) noteMarker(m marker) { s.note(func() { s.folder.add(m.name(), m.ro
 // remark gives a client a role, and brings the disks in its marker up to date. It needs s.mu.
 func (s *Set) remark(c *client, role Role) {
 	old := c.marker
-	c.role, c.disks = role, c.cutFrom
+	c.role, c.disks = role, c.cutFrom|c.only
 	for _, p := range c.passes {
 		c.disks |= p.disk
 	}

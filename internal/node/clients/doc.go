@@ -15,6 +15,8 @@
 //	Open --another client writes first--> Barred
 //	Reader (it came while there was a writer)
 //
+// A process has one role for all of a VM's disks. Only a [FileServer] has one for each, and competes only with that disk's clients.
+//
 // # Markers
 //
 // Each client has a marker, an empty file in the disk's folder, from which the node's next run learns of it. A marker that

@@ -22,14 +22,6 @@ type Pass struct {
 	presence func() device.Presence // nil during the handshake; guarded by set.mu
 }
 
-// SetSlot says to which of a VM's several disks the connection is. A client that is cut off must come back to each.
-func (p *Pass) SetSlot(slot int) {
-	p.set.mu.Lock()
-	defer p.set.unlockAndAwaitNotes()
-	p.disk = 1 << slot
-	p.remark()
-}
-
 // remark needs set.mu.
 func (p *Pass) remark() {
 	if !p.set.closed && slices.Contains(p.set.clients, p.client) {
@@ -80,13 +72,19 @@ func (p *Pass) claim() Role {
 	s.mu.Lock()
 	defer s.unlockAndAwaitNotes()
 	p.claimed = true
-	if p.client.role == Open {
-		s.prune()
-		for _, other := range s.clients { // bar the others first, so that a crash leaves no open client beside a writer
-			if other != p.client && other.role == Open {
-				s.remark(other, Barred)
-			}
+	if p.readOnly {
+		return Reader
+	}
+	s.prune()
+	if p.client.role == Open && s.sharedWithWriter(p.client, p.disk) {
+		s.remark(p.client, Barred)
+	}
+	for _, other := range s.clients { // bar the others first, so that a crash leaves no open client beside a writer
+		if p.client.role != Barred && other.role == Open && p.client.rivals(other) {
+			s.remark(other, Barred)
 		}
+	}
+	if p.client.role == Open {
 		s.remark(p.client, Writer)
 		s.note(s.folder.sync)
 		s.endDoubt()

@@ -74,11 +74,7 @@ func TestAClientThatWasCutOffMustComeBackToEachDiskThatItHad(t *testing.T) {
 	guest, _ := spawn(t)
 	files := crashfs.New(1)
 	s := load(files)
-	connect := func(slot int) *Pass {
-		pass := admitNow(s, guest)
-		pass.SetSlot(slot)
-		return pass
-	}
+	connect := func(slot int) *Pass { return s.AdmitTo(t.Context(), guest, slot) }
 	connect(0)
 	connect(1)
 	connect(2).Leave(true)

@@ -3,8 +3,6 @@ package diskpath
 import (
 	"context"
 	"errors"
-	"fmt"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,7 +10,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"swarmboot/internal/disk/nbd"
-	"swarmboot/internal/platform/lazy"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -26,6 +23,8 @@ type connection struct {
 	// setPipeline is given a second connection that lasts no longer than the client, and then nil.
 	setPipeline func(*nbd.Pipeline)
 
+	waiting *waiting
+	cutOff  atomic.Bool // the node has dropped it, and it has not hung up since
 	opens   atomic.Int64
 	changed chan struct{} // asks maintain to look again
 
@@ -34,16 +33,19 @@ type connection struct {
 	next   chan struct{} // closed when client changes
 }
 
-func connect(ctx context.Context, uri string, delay time.Duration, setPipeline func(*nbd.Pipeline)) *connection {
-	c := &connection{uri: uri, delay: delay, gone: ctx.Done(), setPipeline: setPipeline, changed: make(chan struct{}, 1), next: make(chan struct{})}
-	go c.maintain(ctx)
-	return c
+func newConnection(ctx context.Context, f File, setPipeline func(*nbd.Pipeline)) *connection {
+	return &connection{
+		uri: nbd.URI("", f.Socket), delay: time.Duration(f.DelaySeconds) * time.Second, gone: ctx.Done(), setPipeline: setPipeline,
+		waiting: newWaiting(), changed: make(chan struct{}, 1), next: make(chan struct{}),
+	}
 }
 
-// countOpens returns the new count.
-func (c *connection) countOpens(change int64) int64 {
-	defer c.wake()
-	return c.opens.Add(change)
+func (c *connection) isOpen() bool   { return c.opens.Load() > 0 }
+func (c *connection) isCutOff() bool { return c.cutOff.Load() }
+
+func (c *connection) countOpens(change int64) {
+	c.opens.Add(change)
+	c.wake()
 }
 
 func (c *connection) wake() {
@@ -55,28 +57,49 @@ func (c *connection) wake() {
 
 // maintain dials again after every break, even for a file that has been closed meanwhile: the node counts a process that it cut off
 // as a user until that has come back and hung up.
-func (c *connection) maintain(ctx context.Context) {
-	for cutOff := false; ctx.Err() == nil; {
-		if c.opens.Load() == 0 && !cutOff {
+//
+// The node knows nothing of a killed server's successor until that has connected, and may meanwhile serve the disk without writes
+// that the guest counts on. So a file that is open from the start is given up if the first dial fails.
+func (c *connection) maintain(ctx context.Context, takenOver bool, giveUp func()) {
+	for ctx.Err() == nil {
+		if !c.isOpen() && !c.isCutOff() {
 			c.await(nil)
 			continue
 		}
 		client, err := nbd.Dial(ctx, c.uri)
 		if err != nil {
+			if takenOver {
+				giveUp()
+			}
 			retry.Sleep(ctx, redialEvery)
 			continue
 		}
+		takenOver = false
 		pipeline, _ := nbd.DialPipeline(ctx, c.uri) // without it, the client takes every request
 		c.setPipeline(pipeline)
 		c.set(client)
-		for c.opens.Load() > 0 && !client.Broken() && ctx.Err() == nil {
+		for !client.Broken() && ctx.Err() == nil {
+			withdrawn := c.withdrawIfClosed()
+			if withdrawn {
+				break
+			}
 			c.await(time.After(watchEvery))
 		}
 		c.set(nil)
 		c.setPipeline(nil)
-		cutOff = client.Broken()
+		c.cutOff.Store(client.Broken())
 		client.Close()
 	}
+}
+
+// withdrawIfClosed is one step, so that no open returns on the strength of a client that is about to hang up.
+func (c *connection) withdrawIfClosed() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.isOpen() {
+		c.client = nil
+	}
+	return c.client == nil
 }
 
 func (c *connection) await(timeout <-chan time.Time) {
@@ -95,20 +118,24 @@ func (c *connection) set(client *nbd.Client) {
 }
 
 // do repeats a request until the node answers it. That is safe for a write, since the node finishes a closed connection's requests first.
-func (c *connection) do(caller uint32, request func(*nbd.Client) error) fuse.Status {
+func (c *connection) do(id uint64, request func(*nbd.Client) error) fuse.Status {
 	var deadline time.Time
 	for {
 		c.mu.Lock()
 		client, next := c.client, c.next
 		c.mu.Unlock()
-		if client != nil {
+		abandoned, held := c.waiting.state(id)
+		if abandoned {
+			return fuse.EIO
+		}
+		if client != nil && !held {
 			err := request(client)
 			if errno, answered := errors.AsType[nbd.Errno](err); answered || err == nil {
 				return fuse.Status(errno)
 			}
 			c.wake()
 		}
-		if deadline.IsZero() {
+		if deadline.IsZero() || held {
 			deadline = time.Now().Add(c.delay)
 		}
 		select {
@@ -116,19 +143,9 @@ func (c *connection) do(caller uint32, request func(*nbd.Client) error) fuse.Sta
 		case <-c.gone:
 			return fuse.EIO
 		case <-time.After(watchEvery):
-			if time.Now().After(deadline) || isKilled(caller) {
+			if time.Now().After(deadline) {
 				return fuse.EIO
 			}
 		}
 	}
-}
-
-// pendingKill matches a thread's status if bit 8 of its pending signals is set, as the kernel does for every fatal signal.
-var pendingKill = lazy.Regexp(`(?m)^SigPnd:\s*[0-9a-f]*[13579bdf][0-9a-f]{2}$`)
-
-// isKilled reports whether a thread only waits for its answer in order to die. Other signals must not fail a request,
-// as they would not on a disk.
-func isKilled(thread uint32) bool {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread)) // a request of the kernel's own has no thread
-	return pendingKill().Match(status)
 }

@@ -9,7 +9,9 @@
 //
 // # Files
 //
-// One process serves all files of a VM, as an NBD client of the node, so the files outlast the node. Each is in one of these states:
+// One process serves all files of a VM, as an NBD client of the node, so the files outlast the node. Its parent, the holder, mounts them,
+// and keeps their FUSE connections and tables of handles open, so they also outlast the server. Either process removes them at the end.
+// Each file is in one of these states:
 //
 //	idle       Nobody has it open, and it has no connection, so the node counts the disk as unused.
 //	dialling   It is open, or the node's end broke its connection. Requests wait.
@@ -19,9 +21,9 @@
 // A connected file has two connections. The relay's pipeline carries small requests in batches, and never waits or repeats.
 // The client carries the others, and whatever the pipeline had not answered when it broke.
 //
-// A write is answered only after the node has answered it, and a sync only after the node's flush. The kernel's write-back cache is off.
+// A write is answered only after the node has answered it, and a sync only after the node's flush. Only a mapping uses the page cache.
 //
-// The server stays in the cgroup of the command that started it, and the node counts it as one writer. A job whose server is killed has
-// lost its disk. While the node is paused or hung, a program that waits for it cannot be killed unless the server is killed too.
+// Both processes stay in the cgroup of the command that started them. The node counts the server as one writer of each disk, and the
+// server lets one process at a time write through it. A killed program's requests fail at once, and none overtakes its last write.
 // Punching a hole in a file frees space.
 package diskpath

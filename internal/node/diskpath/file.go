@@ -1,6 +1,8 @@
 package diskpath
 
 import (
+	"errors"
+	"os"
 	"sync"
 	"syscall"
 	"time"
@@ -9,12 +11,15 @@ import (
 	"golang.org/x/sys/unix"
 
 	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/node/clients"
 )
 
 // file is a FUSE file system whose root is one file of a fixed size.
 type file struct {
 	fuse.RawFileSystem
 	node     *connection
+	handles  *handles
+	refused  func(cause error) // hears of a refused write before its caller does
 	size     int64
 	readOnly bool
 
@@ -22,7 +27,7 @@ type file struct {
 	attributes fuse.Attr
 }
 
-func newFile(f File, node *connection) *file {
+func newFile(f File, node *connection, handles *handles, refused func(error)) *file {
 	attributes := fuse.Attr{
 		Ino: fuse.FUSE_ROOT_ID, Size: uint64(f.Size), Blocks: uint64(f.Size / 512), Blksize: 4096, Nlink: 1,
 		Mode: syscall.S_IFREG | 0o600, Owner: *fuse.CurrentOwner(),
@@ -38,7 +43,10 @@ func newFile(f File, node *connection) *file {
 	}
 	now := time.Now()
 	attributes.SetTimes(&now, &now, &now)
-	return &file{RawFileSystem: fuse.NewDefaultRawFileSystem(), node: node, size: f.Size, readOnly: f.ReadOnly, attributes: attributes}
+	return &file{
+		RawFileSystem: fuse.NewDefaultRawFileSystem(), node: node, handles: handles, refused: refused,
+		size: f.Size, readOnly: f.ReadOnly, attributes: attributes,
+	}
 }
 
 func (f *file) GetAttr(_ <-chan struct{}, _ *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
@@ -75,19 +83,60 @@ func (f *file) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) 
 // Open returns once the node counts the disk as used. Reads and writes pass the page cache by, since nothing could
 // clear it in time for a write through a socket.
 func (f *file) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	if f.readOnly && in.Flags&syscall.O_ACCMODE != syscall.O_RDONLY {
+	toWrite := in.Flags&syscall.O_ACCMODE != syscall.O_RDONLY
+	if f.readOnly && toWrite {
 		return fuse.EROFS
 	}
 	out.OpenFlags = fuse.FOPEN_NOFLUSH | fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES
-	f.node.countOpens(1)
-	status := f.node.do(in.Pid, func(*nbd.Client) error { return nil })
+	out.Fh = in.Unique &^ resent
+	status := f.addHandle(out.Fh, userOf(in.Pid), toWrite)
+	if status.Ok() {
+		status = f.node.do(in.Unique, func(*nbd.Client) error { return nil })
+	}
 	if !status.Ok() {
-		f.node.countOpens(-1)
+		f.Release(nil, &fuse.ReleaseIn{Fh: out.Fh})
 	}
 	return status
 }
 
-func (f *file) Release(<-chan struct{}, *fuse.ReleaseIn) { f.node.countOpens(-1) }
+// addHandle gives a writer a moment to go, since the kernel tells of a close only after that has returned.
+// Beside a loop device it then admits the opener, who may be setting up another.
+func (f *file) addHandle(id uint64, opener user, toWrite bool) fuse.Status {
+	for began := time.Now(); ; time.Sleep(lookEvery) {
+		late := time.Since(began) > clients.PartingTime
+		added, err := f.handles.open(id, opener, func(writer user) bool { return !toWrite || late && writer == kernel })
+		if added {
+			f.node.countOpens(1)
+		}
+		if !errors.Is(err, errOtherWriter) {
+			return fuse.ToStatus(err)
+		} else if late {
+			return fuse.EPERM
+		}
+	}
+}
+
+func (f *file) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
+	removed := f.handles.release(in.Fh)
+	if removed {
+		f.node.countOpens(-1)
+	}
+}
+
+// claim says whether a handle may change the disk.
+func (f *file) claim(handle uint64, thread uint32) fuse.Status {
+	if f.handles.wrote(handle) {
+		return fuse.OK
+	}
+	err := f.handles.claim(handle, userOf(thread))
+	if errors.Is(err, os.ErrClosed) { // the request has been abandoned
+		return fuse.EIO
+	} else if err != nil {
+		f.refused(err)
+		return fuse.EPERM
+	}
+	return fuse.OK
+}
 
 // within returns how much of a range lies on the disk.
 func (f *file) within(off, length uint64) int64 {
@@ -96,7 +145,7 @@ func (f *file) within(off, length uint64) int64 {
 
 func (f *file) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	p := buffer[:f.within(in.Offset, uint64(in.Size))]
-	return fuse.ReadResultData(p), f.node.do(in.Pid, func(c *nbd.Client) error { return c.ReadAt(p, int64(in.Offset)) })
+	return fuse.ReadResultData(p), f.node.do(in.Unique, func(c *nbd.Client) error { return c.ReadAt(p, int64(in.Offset)) })
 }
 
 func (f *file) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
@@ -104,18 +153,23 @@ func (f *file) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, 
 	if len(p) == 0 {
 		return 0, fuse.Status(syscall.ENOSPC)
 	}
+	if in.WriteFlags&fuse.WRITE_CACHE == 0 { // the kernel writes a mapped page through any handle, and would report a failure to any user
+		if status := f.claim(in.Fh, in.Pid); !status.Ok() {
+			return 0, status
+		}
+	}
 	write := (*nbd.Client).WriteAt
 	if isDurable(in) {
 		write = (*nbd.Client).WriteDurablyAt
 	}
-	return uint32(len(p)), f.node.do(in.Pid, func(c *nbd.Client) error { return write(c, p, int64(in.Offset)) })
+	return uint32(len(p)), f.node.do(in.Unique, func(c *nbd.Client) error { return write(c, p, int64(in.Offset)) })
 }
 
 // isDurable reports whether a write needs FUA. The kernel sends no fsync after a write that passes the page cache by.
 func isDurable(in *fuse.WriteIn) bool { return in.Flags&syscall.O_DSYNC != 0 }
 
 func (f *file) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
-	return f.node.do(in.Pid, (*nbd.Client).Flush)
+	return f.node.do(in.Unique, (*nbd.Client).Flush)
 }
 
 // Fallocate zeroes a range. It cannot reserve space.
@@ -127,5 +181,8 @@ func (f *file) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	if mode == in.Mode && uint64(length) < in.Length {
 		return fuse.Status(syscall.ENOSPC)
 	}
-	return f.node.do(in.Pid, func(c *nbd.Client) error { return c.Zero(int64(in.Offset), length) })
+	if status := f.claim(in.Fh, in.Pid); !status.Ok() {
+		return status
+	}
+	return f.node.do(in.Unique, func(c *nbd.Client) error { return c.Zero(int64(in.Offset), length) })
 }

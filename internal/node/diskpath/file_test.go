@@ -10,11 +10,9 @@ import (
 	"syscall"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"swarmboot/internal/disk/nbd"
 	"swarmboot/test/must"
 )
 
@@ -70,13 +68,17 @@ func playNode(t *testing.T, fatal ...request) (socket string, ofClient, ofPipeli
 	return socket, ofClient, ofPipeline
 }
 
+func relayOn(t *testing.T, f File, device int) *relay {
+	return must.Get(newRelay(t.Context(), mounted{f, os.NewFile(uintptr(device), "device"), must.Get(newTable())}, nil, nil))
+}
+
 func TestARequestOutlivesThePipeline(t *testing.T) {
 	t.Parallel()
 	socket, ofClient, ofPipeline := playNode(t, plainWrite)
 	ends := must.Get(syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_SEQPACKET|syscall.SOCK_NONBLOCK|syscall.SOCK_CLOEXEC, 0))
 	kernel := os.NewFile(uintptr(ends[0]), "kernel")
 	defer kernel.Close()
-	go newRelay(t.Context(), File{Socket: socket, Size: 4096, DelaySeconds: 600}, ends[1]).run()
+	go relayOn(t, File{Socket: socket, Size: 4096, DelaySeconds: 600}, ends[1]).run()
 	call := func(parts ...[]byte) (reply struct {
 		fuse.OutHeader
 		fuse.WriteOut
@@ -92,13 +94,15 @@ func TestARequestOutlivesThePipeline(t *testing.T) {
 		return fuse.InHeader{Opcode: operation, Unique: 7, NodeId: fuse.FUSE_ROOT_ID}
 	}
 	write := func(flags uint32) {
-		if got := call(bytesOf(&fuse.WriteIn{InHeader: header(opWrite), Size: 512, Flags: flags}), make([]byte, 512)); got.Size != 512 {
+		if got := call(bytesOf(&fuse.WriteIn{InHeader: header(opWrite), Fh: 7, Size: 512, Flags: flags}), make([]byte, 512)); got.Size != 512 {
 			t.Errorf("%d bytes were written", got.Size)
 		}
 	}
-	const opOpen, opInit = 14, 26
+	const opInit = 26
 	call(bytesOf(&fuse.InitIn{InHeader: header(opInit), Major: 7, Minor: 38}))
 	call(bytesOf(&fuse.OpenIn{InHeader: header(opOpen)}))
+	write(0) // a handle's first write makes it the writer's, and never takes the pipeline
+	<-ofClient
 	write(syscall.O_DIRECT | syscall.O_DSYNC)
 	call(bytesOf(&fuse.FsyncIn{InHeader: header(opFsync)}))
 	write(0)
@@ -110,12 +114,14 @@ func TestARequestOutlivesThePipeline(t *testing.T) {
 func TestEveryWayToSyncReachesTheNode(t *testing.T) {
 	t.Parallel()
 	socket, seen, _ := playNode(t)
-	f := newFile(File{Size: 4096}, connect(t.Context(), nbd.URI("", socket), time.Minute, new(relay).setPipeline))
+	node := newConnection(t.Context(), File{Socket: socket, DelaySeconds: 60}, new(relay).setPipeline)
+	go node.maintain(t.Context(), false, nil)
+	f := newFile(File{Size: 4096}, node, &handles{table: must.Get(newTable())}, nil)
 
 	var first, second fuse.OpenOut
-	f.Open(nil, &fuse.OpenIn{Flags: syscall.O_RDWR}, &first)
-	f.Open(nil, &fuse.OpenIn{Flags: syscall.O_RDWR | syscall.O_DIRECT}, &second)
-	if first != second || first.OpenFlags&fuse.FOPEN_DIRECT_IO == 0 {
+	f.Open(nil, &fuse.OpenIn{InHeader: fuse.InHeader{Unique: 1}, Flags: syscall.O_RDWR}, &first)
+	f.Open(nil, &fuse.OpenIn{InHeader: fuse.InHeader{Unique: 2}, Flags: syscall.O_RDWR | syscall.O_DIRECT}, &second)
+	if first.OpenFlags != second.OpenFlags || first.OpenFlags&fuse.FOPEN_DIRECT_IO == 0 {
 		t.Errorf("both handles should be uncached, but are %+v and %+v", first, second)
 	}
 	for _, flags := range []uint32{0, syscall.O_DSYNC} {
@@ -123,7 +129,7 @@ func TestEveryWayToSyncReachesTheNode(t *testing.T) {
 			t.Fatalf("a write over the end gave %d, %v", n, status)
 		}
 	}
-	f.Write(nil, &fuse.WriteIn{Flags: syscall.O_DSYNC | syscall.O_DIRECT}, make([]byte, 512))
+	f.Write(nil, &fuse.WriteIn{Fh: second.Fh, Flags: syscall.O_DSYNC | syscall.O_DIRECT}, make([]byte, 512))
 	if status := f.Fsync(nil, new(fuse.FsyncIn)); !status.Ok() || len(seen) != 4 {
 		t.Fatalf("fsync gave %v, after %d requests", status, len(seen))
 	}
@@ -139,9 +145,8 @@ func TestAnInterruptGetsNoReply(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ends := must.Get(syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_SEQPACKET|syscall.SOCK_NONBLOCK|syscall.SOCK_CLOEXEC, 0))
 		defer syscall.Close(ends[0])
-		defer syscall.Close(ends[1])
 		must.Get(syscall.Write(ends[0], bytesOf(&fuse.InterruptIn{InHeader: fuse.InHeader{Opcode: opInterrupt, Unique: 9}, Unique: 8})))
-		must.Get(newRelay(t.Context(), File{Size: 4096}, ends[1]).take(new(buffer)))
+		must.Get(relayOn(t, File{Size: 4096}, ends[1]).take(new(buffer)))
 		synctest.Wait()
 		var reply fuse.OutHeader
 		if length, _ := syscall.Read(ends[0], bytesOf(&reply)); length > 0 {

@@ -55,7 +55,7 @@ func (f File) mountFUSE() (device int, err error) {
 		source := strings.NewReplacer(`\`, `\\`, `,`, `\,`).Replace(f.Socket)
 		return fusermount(f.Path, options+",subtype="+fileSystem+",fsname="+source)
 	}
-	device, err = unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
+	device, err = unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return 0, err
 	}
@@ -84,7 +84,7 @@ func fusermount(path, options string) (device int, _ error) {
 	_, length, _, _, err := unix.Recvmsg(ends[0], make([]byte, 1), control, unix.MSG_CMSG_CLOEXEC|unix.MSG_DONTWAIT)
 	if messages, _ := unix.ParseSocketControlMessage(control[:length]); len(messages) == 1 {
 		if sent, _ := unix.ParseUnixRights(&messages[0]); len(sent) == 1 {
-			return sent[0], unix.SetNonblock(sent[0], true)
+			return sent[0], nil
 		}
 	}
 	return 0, errors.Join(errors.New("fusermount3 sent no descriptor"), err)

@@ -197,6 +197,28 @@ func Remove(ctx context.Context, sockets ...string) error {
 	return err
 }
 
+// RemoveMountPoint takes away what a restart of the host has left of a file, if its disk has gone. It spares anything else.
+func RemoveMountPoint(ctx context.Context, path string) error {
+	if !isLeftOver(path) {
+		return nil
+	}
+	return locked(ctx, path, func() error {
+		if !isLeftOver(path) {
+			return nil
+		}
+		return os.Remove(path)
+	})
+}
+
+func isLeftOver(path string) bool {
+	if socket, err := mountedAt(path); socket != "" || err != nil {
+		return false
+	}
+	file, missing := os.Lstat(path)
+	socket, foreign := socketAt(path)
+	return missing == nil && foreign == nil && file.Mode().IsRegular() && isGone(socket)
+}
+
 // removeFile spares a path that has passed to another disk.
 func removeFile(ctx context.Context, path, socket string) error {
 	return locked(ctx, path, func() error {

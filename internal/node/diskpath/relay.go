@@ -7,17 +7,17 @@ import (
 	"errors"
 	"io"
 	"sync"
-	"time"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/platform/retry"
 )
 
-// The kernel's numbers for the requests that a relay takes by itself.
-const opRead, opWrite, opFsync, opInterrupt = 15, 16, 20, 36
+// The kernel's numbers for the requests that a relay tells apart.
+const opOpen, opRead, opWrite, opFsync, opInterrupt, opFallocate = 14, 15, 16, 20, 36, 43
 
 const (
 	maxWrite = 1 << 20
@@ -34,8 +34,10 @@ var buffers = sync.Pool{New: func() any { return new(buffer) }}
 // and so wakes nobody else. Every other request gets a goroutine, in which the file may wait for the node.
 // So does each that the pipeline has not answered when it ends. See journal/disk-at-a-path.md.
 type relay struct {
-	device   int // of /dev/fuse; it never blocks, and stays open until the process ends
-	size     uint64
+	device   int     // of /dev/fuse; it never blocks, and stays open until the process ends
+	file     mounted // keeps the device open
+	node     *connection
+	handles  *handles
 	protocol *fuse.ProtocolServer
 
 	mu       sync.Mutex
@@ -43,14 +45,33 @@ type relay struct {
 	passed   map[uint64][]byte // the requests that it has not answered, by the kernel's ID
 }
 
-func newRelay(ctx context.Context, f File, device int) *relay {
-	r := &relay{device: device, size: uint64(f.Size)}
-	node := connect(ctx, nbd.URI("", f.Socket), time.Duration(f.DelaySeconds)*time.Second, r.setPipeline)
-	r.protocol = fuse.NewProtocolServer(newFile(f, node), &fuse.MountOptions{
+// newRelay takes over the handles of the file's last server. It calls giveUp if they cannot be served.
+func newRelay(ctx context.Context, m mounted, refused func(error), giveUp func()) (*relay, error) {
+	handles, open, err := loadHandles(m.handles)
+	if err != nil {
+		return nil, err
+	}
+	r := &relay{device: int(m.device.Fd()), file: m, handles: handles}
+	r.node = newConnection(ctx, m.File, r.setPipeline)
+	r.node.countOpens(open)
+	r.protocol = fuse.NewProtocolServer(newFile(m.File, r.node, handles, refused), &fuse.MountOptions{
 		MaxWrite: maxWrite, MaxBackground: 64, DisableXAttrs: true, ExplicitDataCacheControl: true,
 		ExtraCapabilities: fuse.CAP_ASYNC_DIO | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
 	})
-	return r
+	go r.node.maintain(ctx, open > 0, giveUp)
+	go r.releaseKilled(ctx)
+	return r, unix.SetNonblock(r.device, true)
+}
+
+// releaseKilled lets killed processes die, whatever the node does.
+func (r *relay) releaseKilled(ctx context.Context) {
+	for retry.Sleep(ctx, watchEvery) {
+		for id, request := range r.node.waiting.sweep(isKilled) {
+			if request.operation != opOpen { // which fails by itself, and must not leave a handle that the kernel never got
+				r.replyWith(id, nil, nbd.Errno(unix.EIO))
+			}
+		}
+	}
 }
 
 // run returns when the file has been unmounted, and its last user has closed it.
@@ -110,16 +131,19 @@ func (r *relay) pass(request []byte) bool {
 	start := unsafe.Pointer(unsafe.SliceData(request))
 	header, read, write := (*fuse.InHeader)(start), (*fuse.ReadIn)(start), (*fuse.WriteIn)(start)
 	fits := func(off uint64, length uint32) bool {
-		return length > 0 && length <= nbd.MaxPipelined && off+uint64(length) <= r.size
+		return length > 0 && length <= nbd.MaxPipelined && off+uint64(length) <= uint64(r.file.Size)
 	}
-	switch {
-	case header.Opcode == opInterrupt:
+	if header.Opcode == opInterrupt {
 		return true
-	case r.pipeline == nil:
+	}
+	r.node.waiting.begin(header)
+	_, held := r.node.waiting.state(header.Unique)
+	switch {
+	case r.pipeline == nil || held:
 		return false
 	case header.Opcode == opRead && fits(read.Offset, read.Size):
 		r.pipeline.QueueRead(header.Unique, read.Offset, read.Size)
-	case header.Opcode == opWrite && fits(write.Offset, write.Size):
+	case header.Opcode == opWrite && fits(write.Offset, write.Size) && r.handles.wrote(write.Fh):
 		r.pipeline.QueueWrite(header.Unique, write.Offset, request[unsafe.Sizeof(*write):][:write.Size], isDurable(write))
 	case header.Opcode == opFsync:
 		r.pipeline.QueueFlush(header.Unique)
@@ -137,6 +161,11 @@ func (r *relay) answer(id uint64, payload []byte, code nbd.Errno) {
 	if code == 0 && (*fuse.InHeader)(request).Opcode == opWrite {
 		payload = bytesOf(&fuse.WriteOut{Size: (*fuse.WriteIn)(request).Size})
 	}
+	r.node.waiting.end(id)
+	r.replyWith(id, payload, code)
+}
+
+func (r *relay) replyWith(id uint64, payload []byte, code nbd.Errno) {
 	header := fuse.OutHeader{Status: -int32(code), Unique: id}
 	header.Length = uint32(int(unsafe.Sizeof(header)) + len(payload))
 	r.reply(bytesOf(&header), payload)
@@ -150,6 +179,7 @@ func bytesOf[T any](value *T) []byte {
 func (r *relay) serve(request []byte) {
 	reply := buffers.Get().(*buffer)
 	defer buffers.Put(reply)
+	defer r.node.waiting.end((*fuse.InHeader)(unsafe.Pointer(unsafe.SliceData(request))).Unique)
 	if length, _ := r.protocol.HandleRequest([][]byte{request}, [][]byte{reply[:]}); length > 0 { // some requests have no reply
 		r.reply(reply[:length])
 	}

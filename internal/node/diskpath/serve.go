@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -64,52 +64,53 @@ func (f File) Served() bool {
 // Lost reports whether a file has ceased to be served while its disk lasts. A server that ends with its disk does so after the socket has gone.
 func (f File) Lost() bool { return !f.Served() && !isGone(f.Socket) }
 
-// Serve mounts a VM's files, all or none, and calls ready. It removes them when ctx ends, or once their disk has gone.
-// A socket's file can be missing while its disk lasts, so the node has the last word, through hasGone.
-func Serve(ctx context.Context, files []File, ready func(), hasGone func() bool) (err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var mounted sync.WaitGroup
-	for _, f := range files {
-		var server *relay
-		if err := locked(ctx, f.Path, func() (err error) { server, err = f.mount(ctx); return err }); err != nil {
-			return err
-		}
-		var unmounted atomic.Bool // by someone else, so the path may be another server's by now
-		mounted.Go(func() { server.run(); unmounted.Store(true) })
-		defer func() {
-			if !unmounted.Load() {
-				err = errors.Join(err, removeFile(context.WithoutCancel(ctx), f.Path, f.Socket))
-			}
-		}()
-	}
-	go func() { mounted.Wait(); cancel() }()
-	ready()
-	for retry.Sleep(ctx, watchEvery) {
-		if isGone(files[0].Socket) && hasGone() {
-			break
-		}
-	}
-	return nil
+// Node is what a server asks of the node, beside its disk's requests.
+type Node interface {
+	// Fate has the last word on a disk whose socket is missing.
+	Fate(context.Context) Fate
+	// NoteRefusal returns once the node knows that a write is being refused, or cannot be told.
+	NoteRefusal(ctx context.Context, cause error)
 }
 
-// mount needs the folder's lock.
-func (f File) mount(ctx context.Context) (*relay, error) {
-	if err := syscall.Access(f.Socket, mayWrite); err != nil {
-		return nil, fmt.Errorf("the file is served with your rights, so you must be able to open the disk's socket: %w", err)
+// Fate says why a disk has no socket.
+type Fate int
+
+// A disk that is away or refused may come back.
+const (
+	Away Fate = iota
+	Refused
+	Gone
+)
+
+// Serve serves the files that this process has inherited from Hold. It removes them when ctx ends, or once their disk has gone.
+func Serve(ctx context.Context, files []File, node Node) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var all []mounted
+	var connections []*connection
+	var running sync.WaitGroup
+	for n, f := range files {
+		m := inherited(f, n)
+		r, err := newRelay(ctx, m, func(cause error) { node.NoteRefusal(ctx, cause) }, cancel)
+		if err != nil {
+			return err
+		}
+		all, connections = append(all, m), append(connections, r.node)
+		running.Go(r.run)
 	}
-	if f.Served() {
-		return nil, fmt.Errorf("another process already serves %s", f.Path)
+	go func() { running.Wait(); cancel() }()
+	for retry.Sleep(ctx, watchEvery) {
+		if !isGone(files[0].Socket) {
+			continue
+		}
+		fate := node.Fate(ctx)
+		if fate == Gone {
+			break
+		}
+		// The node counts a process that it cut off as a guest. With no socket to hang up on, the only way to sign off is to end.
+		if fate == Refused && slices.ContainsFunc(connections, (*connection).isCutOff) && !slices.ContainsFunc(connections, (*connection).isOpen) {
+			return nil
+		}
 	}
-	if err := vacate(f.Path, f.Socket); err != nil {
-		return nil, err
-	}
-	if err := makeMountPoint(f.Path, f.Socket); err != nil {
-		return nil, err
-	}
-	device, err := f.mountFUSE()
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("mounting %s: %w", f.Path, err), vacate(f.Path, f.Socket))
-	}
-	return newRelay(ctx, f, device), nil
+	return removeAll(ctx, all)
 }

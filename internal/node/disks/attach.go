@@ -57,6 +57,7 @@ func (t *Table) attach(ctx context.Context, wanted []wantedDisk, a nodeapi.Attac
 		if a.Fence {
 			step.Next.Fence = process.Now()
 		}
+		step.Next.File = cmp.Or(a.File, step.Next.File)
 		if step.Do == life.Make {
 			v, err = t.create(ctx, wanted, a, v, step)
 			if err != nil {

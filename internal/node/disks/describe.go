@@ -78,7 +78,7 @@ func (t *Table) describe(v *vm) nodeapi.Disk {
 	disk := nodeapi.Disk{
 		ID: r.ID, TTLSeconds: r.TTL.Seconds(), DefaultTTL: r.TTL != 0 && r.TTLFrom == life.Default, Expires: v.expiry(), InDoubt: r.Job == nil && v.clients.InDoubt(),
 		VM: r.Name, User: r.User, Image: r.Image, Tag: r.Tag, Unsure: r.Unsure, Digest: r.Digest, Size: r.Size, ReadOnly: r.ReadOnly || r.Kept, Kept: r.Kept,
-		Attached: r.Attached, Renewed: r.Renewed, OverlayLimit: r.OverlayLimit, Activity: v.activity(), Processes: v.clients.List(),
+		File: r.File, Attached: r.Attached, Renewed: r.Renewed, OverlayLimit: r.OverlayLimit, Activity: v.activity(), Processes: v.clients.List(),
 	}
 	for _, d := range r.Disks {
 		disk.Disks = append(disk.Disks, nodeapi.NamedDisk{Name: d.Name, Image: d.Image, Tag: d.Tag, Unsure: d.Unsure, Digest: d.Digest, Size: d.Size})

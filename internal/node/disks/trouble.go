@@ -44,6 +44,20 @@ func (t *Table) noteTrouble(v *vm, trouble nodeapi.Trouble) {
 	}
 }
 
+// FileFailed notes trouble that a file's server reports.
+func (t *Table) FileFailed(ctx context.Context, f nodeapi.FileFailure) (nodeapi.Disk, error) {
+	return withVM(ctx, t, f.VM, func(ctx context.Context, v *vm) (nodeapi.Disk, error) {
+		if v == nil || t.socket(v.record, 0) != f.Socket {
+			return nodeapi.Disk{}, nodeapi.NoDisk.Errorf("VM %s has no disk with that socket", f.VM)
+		}
+		if err := nodeapi.CallerOf(ctx).May(f.VM, v.record.User); err != nil {
+			return nodeapi.Disk{}, err
+		}
+		t.noteTrouble(v, nodeapi.Trouble{Kind: nodeapi.FailedWrites, Message: fmt.Sprintf("the disk's file refused a write: %.200q", f.Message)})
+		return t.describe(v), nil
+	})
+}
+
 // noteStall copies a stall to the ledger. No event marks one, since it may still be going on.
 func (v *vm) noteStall() {
 	if v.boot == nil || v.record.Kept {

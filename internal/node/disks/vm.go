@@ -233,12 +233,14 @@ func (t *Table) admit(ctx context.Context, v *vm, slot int, peer net.Conn, meter
 		return nil, err
 	}
 	pass, err := meter.Admit(func() (*clients.Pass, error) {
-		pass := v.clients.Admit(ctx, caller.Process)
+		var pass *clients.Pass
+		if len(v.record.Disks) > 0 {
+			pass = v.clients.AdmitTo(ctx, caller.Process, slot)
+		} else {
+			pass = v.clients.Admit(ctx, caller.Process)
+		}
 		if pass == nil {
 			return nil, net.ErrClosed
-		}
-		if len(v.record.Disks) > 0 {
-			pass.SetSlot(slot)
 		}
 		if v.clients.Unnoted() {
 			if err := t.withdrawEvidence(ctx); err != nil {

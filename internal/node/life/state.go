@@ -24,6 +24,8 @@ type State struct {
 	// Fence keeps out every process that had started by then, unless it is a client already. It is for a disk behind a path
 	// that an earlier disk had, which that disk's QEMU goes on dialling.
 	Fence process.Moment `json:"fence,omitzero"`
+	// File is where the disk was last asked for as a file. The node only remembers it, for the command that clears the path.
+	File string `json:"file,omitempty"`
 
 	// Resumed is when the disk last ceased to be kept. Its guest boots anew from then.
 	Resumed time.Time `json:"resumed,omitzero"`

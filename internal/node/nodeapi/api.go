@@ -30,6 +30,7 @@ type Node interface {
 	Disk(ctx context.Context, vm string) (*Disk, error)
 	Attach(context.Context, Attach) (Disk, error)
 	Start(context.Context, Start) (Disk, error)
+	FileFailed(context.Context, FileFailure) (Disk, error)
 	Detach(context.Context, Detach) (Detached, error)
 	GivenUp(ctx context.Context, id string) (bool, error)
 	Drain(context.Context, Drain) (Drained, error)
@@ -99,6 +100,8 @@ type Attach struct {
 	Asked time.Time `json:"asked,omitzero"`
 	// Fence has the disk refuse every process that runs already, except its present clients.
 	Fence bool `json:"fence,omitempty"`
+	// File is where the caller will mount the disk as a file.
+	File string `json:"file,omitempty"`
 	// Disks follow the first. Size is only the first's, and every other setting covers them all.
 	Disks []DiskRequest `json:"disks,omitempty"`
 	// A VM that has a written or kept disk gets none, unless one of these is set.
@@ -130,9 +133,17 @@ type Start struct {
 	VM string `json:"vm"`
 }
 
+// FileFailure is a write that a disk's file has refused, and that the node has therefore not seen.
+type FileFailure struct {
+	VM      string `json:"vm"`
+	Socket  string `json:"socket"` // that of the VM's first disk, which no other disk ever has
+	Message string `json:"message"`
+}
+
 // Disk describes a VM's first disk, and all that its further disks share with that one.
 type Disk struct {
-	ID       string     `json:"id"` // tells this tenancy from others that the VM had or will have
+	ID       string     `json:"id"`             // tells this tenancy from others that the VM had or will have
+	File     string     `json:"file,omitempty"` // as in the last Attach that had one
 	VM       string     `json:"vm"`
 	User     *int       `json:"user,omitempty"` // to whom it belongs
 	Image    string     `json:"image"`

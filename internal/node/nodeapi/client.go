@@ -62,6 +62,11 @@ func (c Client) Start(ctx context.Context, s Start) (Disk, error) {
 	return call[Disk](ctx, c, http.MethodPost, "start", s)
 }
 
+// FileFailed implements Node.
+func (c Client) FileFailed(ctx context.Context, f FileFailure) (Disk, error) {
+	return call[Disk](ctx, c, http.MethodPost, "file-failed", f)
+}
+
 // Detach implements Node.
 func (c Client) Detach(ctx context.Context, d Detach) (Detached, error) {
 	return call[Detached](ctx, c, http.MethodPost, "detach", d)

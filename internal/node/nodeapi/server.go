@@ -55,6 +55,7 @@ func handler(n Node) http.Handler {
 	handle("POST", "attach", attach)
 	mux.Handle("POST /"+protocol+"/"+attachToCommit, attach)
 	handle("POST", "start", command(n.Start))
+	handle("POST", "file-failed", command(n.FileFailed))
 	handle("POST", "detach", command(func(ctx context.Context, d detachRequest) (Detached, error) {
 		if d.ID != nil {
 			d.Detach.ID = *d.ID

@@ -1,0 +1,129 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"syscall"
+	"time"
+
+	"swarmboot/internal/node/clients"
+	"swarmboot/internal/node/diskpath"
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/platform/process"
+	"swarmboot/internal/platform/retry"
+)
+
+const (
+	holdFilesVerb  = "hold-files"
+	serveFilesVerb = clients.FileServer
+	filesReady     = "ready\n"
+)
+
+func isFileServer(id process.ID) bool {
+	return slices.IndexFunc(id.Arguments(), func(word string) bool { return word == holdFilesVerb || word == serveFilesVerb }) == 1
+}
+
+// fileProcess holds no folder of ours, and heeds none of our settings.
+func fileProcess(verb string, arguments ...string) *exec.Cmd {
+	cmd := exec.Command("/proc/self/exe", append([]string{verb}, arguments...)...)
+	cmd.Args[0], cmd.Dir, cmd.Env = "swarmboot", "/", []string{"PATH=" + os.Getenv("PATH")}
+	return cmd
+}
+
+// takeName names this process, which would otherwise be called exe.
+func takeName(verb string) {
+	_ = os.WriteFile("/proc/self/comm", []byte(verb), 0) // the node then counts it as an ordinary client
+}
+
+// fileArguments are those of both processes.
+type fileArguments struct {
+	dataFlag
+	EndsWith int             `env:"-" placeholder:"PID" help:"Remove the files when this process ends."`
+	VM       string          `arg:"" name:"vm" help:"The VM's name."`
+	Files    []diskpath.File `arg:"" help:"Its files."`
+}
+
+// holdFilesCommand is the process that serveFiles starts.
+type holdFilesCommand struct{ fileArguments }
+
+func (c *holdFilesCommand) Run(e *env) error {
+	takeName(holdFilesVerb)
+	null, err := os.OpenFile(os.DevNull, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer null.Close()
+	return diskpath.Hold(e.ctx, c.Files, func() *exec.Cmd { return fileProcess(serveFilesVerb, os.Args[2:]...) }, func() {
+		fmt.Print(filesReady)
+		_, _ = syscall.Dup3(int(null.Fd()), 1, 0), syscall.Dup3(int(null.Fd()), 2, 0) // all three are open
+	})
+}
+
+// serveFilesCommand is the child of holdFilesCommand.
+type serveFilesCommand struct {
+	fileArguments
+	missingSince, lastMissed time.Time // of the data folder
+}
+
+func (c *serveFilesCommand) Run(e *env) error {
+	takeName(serveFilesVerb)
+	ctx, stop := context.WithCancel(e.ctx)
+	defer stop()
+	go func() {
+		for job := process.Of(c.EndsWith); c.EndsWith != 0 && retry.Sleep(ctx, lookEvery/5); {
+			if !job.Alive() {
+				stop()
+			}
+		}
+	}()
+	return diskpath.Serve(ctx, c.Files, c)
+}
+
+// patience is how long a guest waits for its node.
+func (c *serveFilesCommand) patience() time.Duration {
+	return time.Duration(c.Files[0].DelaySeconds) * time.Second
+}
+
+// Fate implements diskpath.Node.
+func (c *serveFilesCommand) Fate(ctx context.Context) diskpath.Fate {
+	disk, err := c.node().Disk(ctx, c.VM)
+	switch {
+	case err != nil:
+		return c.fateWithoutNode()
+	case disk != nil && disk.Refused != "":
+		return diskpath.Refused
+	case disk == nil || disk.Socket != c.Files[0].Socket:
+		return diskpath.Gone
+	}
+	return diskpath.Away
+}
+
+// fateWithoutNode takes a missing data folder for deleted only once a guest would have stopped waiting. Its volume may be unmounted.
+func (c *serveFilesCommand) fateWithoutNode() diskpath.Fate {
+	if _, err := os.Stat(c.Data); !errors.Is(err, os.ErrNotExist) {
+		return diskpath.Away
+	}
+	if time.Since(c.lastMissed) > time.Minute { // it has been back
+		c.missingSince = time.Now()
+	}
+	c.lastMissed = time.Now()
+	if time.Since(c.missingSince) > c.patience() {
+		return diskpath.Gone
+	}
+	return diskpath.Away
+}
+
+// NoteRefusal implements diskpath.Node. A node that stays away for longer counts that as trouble by itself.
+func (c *serveFilesCommand) NoteRefusal(ctx context.Context, cause error) {
+	ctx, cancel := context.WithTimeout(ctx, c.patience())
+	defer cancel()
+	failure := nodeapi.FileFailure{VM: c.VM, Socket: c.Files[0].Socket, Message: cause.Error()}
+	for again := true; again; {
+		_, err := c.node().FileFailed(ctx, failure)
+		again = errors.Is(err, nodeapi.NodeDown) && retry.Sleep(ctx, redialEvery)
+	}
+}

@@ -1,0 +1,168 @@
+package diskpath
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strconv"
+	"sync"
+
+	"swarmboot/internal/platform/lazy"
+	"swarmboot/internal/platform/process"
+)
+
+// user is a process that uses a file.
+type user struct {
+	PID   int64
+	Start uint64
+}
+
+var (
+	nobody user
+	// kernel stands for all loop devices, and for processes outside the server's PID namespace.
+	kernel  = user{PID: -1}
+	several = user{PID: -2}
+)
+
+// threadsProcess matches the status of a thread that is not the kernel's.
+var threadsProcess = lazy.Regexp(`(?ms)^Tgid:\s*(\d+).*^VmSize:`)
+
+// statusOf is empty for a thread that is out of sight.
+func statusOf(thread uint32) string {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread))
+	return string(status)
+}
+
+func userOf(thread uint32) user {
+	match := threadsProcess().FindStringSubmatch(statusOf(thread))
+	if match == nil {
+		return kernel
+	}
+	pid, _ := strconv.Atoi(match[1]) // it is all digits
+	return user{int64(pid), process.Of(pid).Start}
+}
+
+// handle is one open of a file. Its size divides a page's, so a kill never cuts the write of one short.
+type handle struct {
+	ID     uint64 // 0 in a free row
+	Opener user
+	Saw    user // who has been the writer while it was open
+	Wrote  bool
+	_      [23]byte
+}
+
+// holds reports whether it is one of the writer's.
+func (h handle) holds() bool { return h.ID != 0 && (h.Wrote || h.Saw == h.Opener) }
+
+// handles lets one process at a time write to a file. As on a socket, a handle that was open while another wrote never writes.
+type handles struct {
+	table *os.File // a copy of rows in memory, for the server's successor
+
+	mu   sync.Mutex
+	rows []handle
+}
+
+func loadHandles(table *os.File) (_ *handles, open int64, _ error) {
+	all := &handles{table: table}
+	for {
+		var h handle
+		size := int64(binary.Size(h))
+		err := binary.Read(io.NewSectionReader(table, int64(len(all.rows))*size, size), binary.NativeEndian, &h)
+		if errors.Is(err, io.EOF) {
+			return all, open, nil
+		} else if err != nil {
+			return nil, 0, err
+		}
+		all.rows = append(all.rows, h)
+		if h.ID != 0 {
+			open++
+		}
+	}
+}
+
+// find and set need all.mu.
+func (all *handles) find(id uint64) int {
+	return slices.IndexFunc(all.rows, func(h handle) bool { return h.ID == id })
+}
+
+func (all *handles) set(row int, h handle) error {
+	if err := binary.Write(io.NewOffsetWriter(all.table, int64(row*binary.Size(h))), binary.NativeEndian, h); err != nil {
+		return err
+	}
+	all.rows[row] = h
+	return nil
+}
+
+var errOtherWriter = errors.New("another process has written to this file")
+
+// open adds a handle, unless the file has another writer, beside whom it may not be. It can be repeated.
+func (all *handles) open(id uint64, opener user, mayBeBeside func(writer user) bool) (added bool, _ error) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.find(id) >= 0 {
+		return false, nil
+	}
+	h := handle{ID: id, Opener: opener}
+	if row := slices.IndexFunc(all.rows, handle.holds); row >= 0 {
+		h.Saw = all.rows[row].Saw
+		if h.Saw != opener && !mayBeBeside(h.Saw) {
+			return false, errOtherWriter
+		}
+	}
+	if all.find(0) < 0 {
+		all.rows = append(all.rows, handle{})
+	}
+	err := all.set(all.find(0), h)
+	return err == nil, err
+}
+
+// release can be repeated.
+func (all *handles) release(id uint64) (removed bool) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	row := all.find(id)
+	return row >= 0 && all.set(row, handle{}) == nil
+}
+
+// wrote reports whether a claim has succeeded.
+func (all *handles) wrote(id uint64) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	row := all.find(id)
+	return row >= 0 && all.rows[row].Wrote
+}
+
+// claim makes a handle's opener the writer, or says why not. Whoever has inherited the handle writes in the opener's name.
+func (all *handles) claim(id uint64, caller user) error {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	own := all.find(id)
+	if own < 0 {
+		return os.ErrClosed
+	}
+	h := all.rows[own]
+	writer := h.Opener
+	if caller == kernel && !h.holds() {
+		writer = kernel
+	}
+	if h.Wrote {
+		return nil
+	} else if h.Saw != nobody && h.Saw != writer {
+		return errOtherWriter
+	}
+	for row, other := range all.rows { // the others come first, so that a kill leaves none free beside a writer
+		if other.Saw == nobody {
+			other.Saw = writer
+		} else if other.Saw != writer {
+			other.Saw = several
+		}
+		if err := all.set(row, other); err != nil {
+			return err
+		}
+	}
+	h.Saw, h.Wrote = writer, true
+	return all.set(own, h)
+}

@@ -1,0 +1,125 @@
+package diskpath
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"syscall"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+// mounted is a file with the two descriptors that its servers inherit.
+type mounted struct {
+	File
+	device  *os.File // of /dev/fuse; the mount works for as long as any process has it open
+	handles *os.File
+}
+
+// inherited returns a server's nth file.
+func inherited(f File, n int) mounted {
+	first := uintptr(3 + 2*n)
+	return mounted{f, os.NewFile(first, "/dev/fuse"), os.NewFile(first+1, "handles")}
+}
+
+// Hold mounts a VM's files, all or none, and calls ready. It keeps a server running, which is a process that calls Serve with the same files.
+// It removes them when ctx ends, or if a server fails and no other can take over.
+func Hold(ctx context.Context, files []File, server func() *exec.Cmd, ready func()) (err error) {
+	var all []mounted
+	var descriptors []*os.File
+	defer func() { err = errors.Join(err, removeAll(ctx, all)) }()
+	for _, f := range files {
+		var m mounted
+		if err := locked(ctx, f.Path, func() (err error) { m, err = f.mount(); return err }); err != nil {
+			return err
+		}
+		all, descriptors = append(all, m), append(descriptors, m.device, m.handles)
+	}
+	for {
+		cmd := server()
+		cmd.ExtraFiles = descriptors
+		if err := cmd.Start(); err != nil {
+			return err
+		}
+		ready()
+		ready = func() {}
+		stop := context.AfterFunc(ctx, func() { _ = cmd.Process.Signal(syscall.SIGTERM) }) // it may have ended
+		err := cmd.Wait()
+		stop()
+		if ctx.Err() != nil || cmd.ProcessState.ExitCode() > 0 || !slices.ContainsFunc(all, mounted.inPlace) {
+			return err
+		}
+		for _, m := range all {
+			if err := m.resend(); err != nil && !m.ended() {
+				return err
+			}
+		}
+	}
+}
+
+// mount needs the folder's lock.
+func (f File) mount() (mounted, error) {
+	if err := syscall.Access(f.Socket, mayWrite); err != nil {
+		return mounted{}, fmt.Errorf("the file is served with your rights, so you must be able to open the disk's socket: %w", err)
+	}
+	if f.Served() {
+		return mounted{}, fmt.Errorf("another process already serves %s", f.Path)
+	}
+	table, err := newTable()
+	if err != nil {
+		return mounted{}, err
+	}
+	if err := vacate(f.Path, f.Socket); err != nil {
+		return mounted{}, err
+	}
+	if err := makeMountPoint(f.Path, f.Socket); err != nil {
+		return mounted{}, err
+	}
+	device, err := f.mountFUSE()
+	if err != nil {
+		return mounted{}, errors.Join(fmt.Errorf("mounting %s: %w", f.Path, err), vacate(f.Path, f.Socket))
+	}
+	return mounted{f, os.NewFile(uintptr(device), "/dev/fuse"), table}, nil
+}
+
+func newTable() (*os.File, error) {
+	table, err := unix.MemfdCreate("handles", unix.MFD_CLOEXEC)
+	return os.NewFile(uintptr(table), "handles"), os.NewSyscallError("memfd_create", err)
+}
+
+// The kernel's number for the notice that resend gives, and the bit that it then sets in each request's ID.
+const notifyResend, resent = 7, 1 << 63
+
+// resend has the kernel send again the requests that a server took and never answered. It fails before Linux 6.9.
+func (m mounted) resend() error {
+	notice := fuse.OutHeader{Status: notifyResend}
+	notice.Length = uint32(unsafe.Sizeof(notice))
+	_, err := m.device.Write(bytesOf(&notice))
+	return err
+}
+
+// ended reports whether it has been unmounted and closed, so that its path may be another server's by now.
+func (m mounted) ended() bool {
+	device := []unix.PollFd{{Fd: int32(m.device.Fd())}}
+	_, _ = unix.Poll(device, 0) // a signal interrupts it only if there is no event
+	return device[0].Revents != 0
+}
+
+func (m mounted) inPlace() bool {
+	socket, err := mountedAt(m.Path)
+	return (socket == m.Socket || err != nil) && !m.ended()
+}
+
+func removeAll(ctx context.Context, all []mounted) (err error) {
+	for _, m := range all {
+		if m.inPlace() {
+			err = errors.Join(err, removeFile(context.WithoutCancel(ctx), m.Path, m.Socket))
+		}
+	}
+	return err
+}

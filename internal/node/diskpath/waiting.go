@@ -1,0 +1,88 @@
+package diskpath
+
+import (
+	"maps"
+	"sync"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"swarmboot/internal/platform/lazy"
+	"swarmboot/internal/platform/process"
+)
+
+// waiting is a file's unfinished requests. The kernel lets no process die before its requests are answered, so those of a killed one
+// are abandoned: they are answered at once, and never sent to the node again.
+type waiting struct {
+	mu       sync.Mutex
+	requests map[uint64]waiter // by the kernel's ID
+	strays   int               // abandoned changes, which the node may yet carry out
+}
+
+type waiter struct {
+	thread, operation uint32
+	old, abandoned    bool
+}
+
+func (w waiter) isStray() bool {
+	return w.abandoned && (w.operation == opWrite || w.operation == opFallocate)
+}
+
+func newWaiting() *waiting { return &waiting{requests: map[uint64]waiter{}} }
+
+func (w *waiting) begin(in *fuse.InHeader) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.requests[in.Unique] = waiter{thread: in.Pid, operation: in.Opcode}
+}
+
+func (w *waiting) end(id uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.requests[id].isStray() {
+		w.strays--
+	}
+	delete(w.requests, id)
+}
+
+// state says whether a request is abandoned, and whether it must be held back so as not to overtake a stray change.
+func (w *waiting) state(id uint64) (abandoned, held bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.requests[id].abandoned, w.strays > 0
+}
+
+// sweep abandons and returns the requests that have waited since the last sweep, and whose threads have been killed.
+func (w *waiting) sweep(isKilled func(thread uint32) bool) map[uint64]waiter {
+	w.mu.Lock()
+	found := maps.Clone(w.requests)
+	for id, request := range found {
+		request.old = true
+		w.requests[id] = request
+	}
+	w.mu.Unlock()
+	maps.DeleteFunc(found, func(_ uint64, r waiter) bool { return !r.old || r.abandoned || !isKilled(r.thread) })
+
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for id, request := range found {
+		if _, waits := w.requests[id]; !waits {
+			delete(found, id)
+			continue
+		}
+		request.abandoned = true
+		w.requests[id] = request
+		if request.isStray() {
+			w.strays++
+		}
+	}
+	return found
+}
+
+// pendingKill matches a thread's status if bit 8 of its pending signals is set, as the kernel does for every fatal signal.
+var pendingKill = lazy.Regexp(`(?m)^SigPnd:\s*[0-9a-f]*[13579bdf][0-9a-f]{2}$`)
+
+// isKilled reports whether a thread only waits for its answer in order to die. Other signals must not fail a request,
+// as they would not on a disk. Asynchronous requests are awaited when the signal has already been taken.
+func isKilled(thread uint32) bool {
+	return pendingKill().MatchString(statusOf(thread)) || process.Of(int(thread)).Dying()
+}
