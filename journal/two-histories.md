@@ -34,7 +34,7 @@ that has gone on. A wrong clock costs a second pardon, or leaves a loss that onl
 | A newer copy | 7 |
 
 They run one after another, and not during the storms' other faults. The storms now also fail if any member sets a log aside. Two first forms of the rule against twins were wrong. One put a lone origin of another era to sleep
-234,027 times. In the other, a member that had been away remembered old runs, and put the running farm to sleep.
+234,027 times. In the other, a member that had been away remembered old runs, and put the running farm to sleep. The first rule against two seats left 6 storms of 400 stuck. It took two seats of one address, which a leader with a stale reply could give, for two members.
 
 ## Two releases
 

@@ -12,6 +12,7 @@ import (
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
@@ -75,6 +76,9 @@ func (o *Origin) hold(w http.ResponseWriter, r *http.Request) error {
 // readable gives the store's word for a name that the log has yet to take, as a lookup does.
 func (o *Origin) readable(hold originapi.Hold) (store.Record, error) {
 	record, err := o.catalog.Readable(hold.Name, hold.Publishing, hold.Again)
+	if errors.Is(err, store.ErrRemoved) && !o.speaksFor(catalog.Receipt{}) {
+		return record, retry.Later(fmt.Errorf("it cannot confirm what %s means", hold.Name))
+	}
 	if errors.Is(err, store.ErrNotFound) && store.CheckName(hold.Name) == nil {
 		if held, err := o.store.Image(hold.Name); err == nil && !held.Unfinished {
 			return held.Bare(), nil

@@ -128,3 +128,17 @@ func TestAMistypedNameIsNotFoundWhileAnOriginIsDown(t *testing.T) {
 	_, err := r.gives("cr")
 	wantError(t, err, store.ErrNotFound)
 }
+
+func TestAnOriginThatHasYetToWakeCallsNoImageRemoved(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	r.publishAndRemove("rc")
+	s := r.origins[0]
+	must.Pass(t, s.farm.Rewrite(t.Context()))
+	r.stop()
+	s.start()
+	_, lookUp := r.gives("rc")
+	_, hold := s.readable(originapi.Hold{Name: "rc"})
+	wantRetry(t, lookUp)
+	wantRetry(t, hold)
+}

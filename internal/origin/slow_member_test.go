@@ -17,16 +17,16 @@ import (
 func TestAnUploadLooksUpANameThoughEitherOriginHasJustFailed(t *testing.T) {
 	slow.Test(t)
 	t.Parallel()
-	r := newFarm(t, 2, 1)
-	r.publish("rc", numbered(1))
-	for _, s := range r.origins {
+	for i := range 2 {
+		r := newFarm(t, 2, 1)
+		r.publish("rc", numbered(1))
+		s := r.origins[i]
 		u := must.Get(upload.Start(t.Context(), r.client(keys.Publisher), upload.Options{Least: 1}))
 		s.gate.paused.Store(true) // so its lease has yet to end
 		_, err := u.Image(t.Context(), "rc")
 		s.gate.resume()
 		u.Close()
 		must.Pass(t, err)
-		r.settle()
 	}
 }
 

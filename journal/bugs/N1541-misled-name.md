@@ -14,7 +14,7 @@ A member took every address that had ever led to it for its own, and proposed to
 
 ## Fix
 
-A process has at most one of the log's addresses: that of the seat in which it woke. If two lead to it before it has woken, it does not wake, and says why. A reply from a process that disowns the address counts as silence, and its connection is dropped. Only an origin that is alone drops a row by itself, and only its own.
+A process has at most one of the log's addresses: that of the seat in which it woke. If two lead to it before it has woken, it does not wake, and says why. Preferring the one that has a seat was tried, and chose the dead member's in 4 seeds of 24. A reply from a process that disowns the address counts as silence, and its connection is dropped. Only an origin that is alone drops a row by itself, and only its own.
 
 ## Cost
 

@@ -14,7 +14,7 @@ An origin gave "removed" from any catalogue, and one such answer is final.
 
 ## Fix
 
-It does so only once it has woken, or to a host of its own farm and history. Otherwise it asks the others, or says to try later.
+It does so only once it has woken, or to a host of its own farm and history. Otherwise it asks the others, or says to try later. A reader's hold follows the same rule.
 
 ## Cost
 
@@ -22,4 +22,4 @@ With no origin awake, `export` of a removed image exits 75 and not 1.
 
 ## Test
 
-`fixed/n1547-old-farms-backup-calls-live-image-removed.sh`.
+`TestAnOriginThatHasYetToWakeCallsNoImageRemoved` and `fixed/n1547-old-farms-backup-calls-live-image-removed.sh`.

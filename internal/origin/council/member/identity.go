@@ -35,16 +35,18 @@ func (m *Member) missedAt(addr string) {
 	}
 }
 
-// chooseAddrs disowns the other members' addresses. If several lead here before it has had a seat, it cannot know which is its own.
+// chooseAddrs disowns the other members' addresses. If several lead here before it has woken, it cannot know which is its own.
 func (m *Member) chooseAddrs() {
 	m.addrs = m.reached
 	if len(m.reached) < 2 {
 		return
 	}
-	claimed := slices.DeleteFunc(m.state.addrs(), func(addr string) bool { return !slices.Contains(m.reached, addr) })
-	if len(claimed) > 1 {
-		m.addrs = slices.DeleteFunc(slices.Clone(m.reached), func(addr string) bool { return addr != m.home && slices.Contains(claimed, addr) })
+	members := m.state.addrs()
+	claimed := slices.DeleteFunc(slices.Clone(m.reached), func(addr string) bool { return !slices.Contains(members, addr) })
+	if len(claimed) < 2 {
+		return
 	}
+	m.addrs = slices.DeleteFunc(slices.Clone(m.reached), func(addr string) bool { return addr != m.home && slices.Contains(claimed, addr) })
 }
 
 // rivalled reports whether another run has a member's address. The one that answers there goes first, so a replacement waits until
@@ -83,7 +85,7 @@ func (m *Member) hasRival() bool {
 
 func (m *Member) identityProblem() error {
 	if misled := slices.DeleteFunc(slices.Clone(m.reached), m.isSelf); len(misled) > 0 {
-		return fmt.Errorf("calls to %s reach this origin, which can stand for only one member: make each address lead to its own machine",
+		return fmt.Errorf("calls to %s reach this origin, which can stand for only one member: make each address lead to its own machine, or forget it",
 			strings.Join(misled, " and "))
 	} else if m.seated == nil && m.hasRival() {
 		return fmt.Errorf("the other members still reach another process at %s: stop that one", m.state.spelling(m.addrs, "this origin's address"))

@@ -153,7 +153,7 @@ func (m *Member) seatOf(addr string) uint64 {
 	wanted := m.reportFrom(addr)
 	for _, id := range m.state.ids() {
 		seat := m.state.Seats[id]
-		if r := m.reportFrom(seat.Addr); seat.Addr == addr || r != nil && wanted != nil && r.Run == wanted.Run {
+		if r := m.reportFrom(seat.Addr); seat.Addr == addr || wanted != nil && (slices.Contains(wanted.Addrs, seat.Addr) || r != nil && r.Run == wanted.Run) {
 			return id
 		}
 	}

@@ -82,7 +82,8 @@ func (m *Member) ownSeat() uint64 {
 
 // wantsSeat reports whether it has called every member, and found itself in no seat.
 func (m *Member) wantsSeat() bool {
-	return m.log.exists() && m.ownSeat() == 0 && !slices.ContainsFunc(m.state.addrs(), func(addr string) bool { return !m.tried(addr) })
+	unsure := m.home == "" && len(m.addrs) < len(m.reached)
+	return m.log.exists() && !unsure && m.ownSeat() == 0 && !slices.ContainsFunc(m.state.addrs(), func(addr string) bool { return !m.tried(addr) })
 }
 
 // silentVoters returns the other voters, before and after each uncommitted entry, that have not shown a log of this era.
