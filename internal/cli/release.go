@@ -157,7 +157,7 @@ func (c *releaseFlags) intoStore(e *env, config publish.Config, result *released
 }
 
 func (c *releaseFlags) toOrigins(e *env, config publish.Config, options upload.Options, result *released) error {
-	client, err := c.connect(options.Early)
+	client, err := c.connect(options.Early || options.Audience == originapi.Everyone)
 	if err != nil {
 		return err
 	}
@@ -259,13 +259,13 @@ func (p printable) Finish(ctx context.Context, r store.Record) (store.Record, er
 }
 
 // connect refuses at once what the origins would refuse a contributor's key only after the upload.
-func (c *releaseFlags) connect(early bool) (*originapi.Client, error) {
+func (c *releaseFlags) connect(needsPublisher bool) (*originapi.Client, error) {
 	ring, err := keys.Load(c.Key)
 	if err != nil {
 		return nil, err
 	}
 	role := keys.Publisher
-	if key := ring.Info(); key.Role == keys.Contributor && len(c.Tag) == 0 && !early {
+	if key := ring.Info(); key.Role == keys.Contributor && len(c.Tag) == 0 && !needsPublisher {
 		if err := key.MayAdd(c.Name); err != nil {
 			return nil, err
 		}

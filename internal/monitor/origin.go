@@ -47,11 +47,14 @@ func originMetrics(m *metrics, v dashboard.View) {
 	}
 	m.gauge("farm_vms", "VMs on hosts that are up.", v.Counts.VMs)
 	m.gauge("farm_booting_vms", "VMs that are booting.", v.Counts.Booting)
-	for _, image := range v.Images[:min(len(v.Images), dashboard.RecentImages)] {
+	recent := v.Images[:min(len(v.Images), dashboard.RecentImages)]
+	for _, image := range recent {
 		if slowest := image.Latest().Slowest; len(slowest) > 0 {
 			m.gauge("farm_slowest_boot_seconds", "The slowest boot in a recent image's latest storm.",
 				slowest[0].Boot.Seconds(), label("image", image.Name))
 		}
+	}
+	for _, image := range recent {
 		if image.Release != nil {
 			m.gauge("farm_whole_wait_seconds", "The time from the start of a recent image's publish to the last of its first boots.",
 				image.Release.Wait.Seconds(), label("image", image.Name))

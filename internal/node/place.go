@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -27,7 +28,7 @@ func (n *Node) startPlacer() {
 		}
 	})
 	n.placer = prefetch.NewPlacer(prefetch.PlacerConfig{
-		Swarm: n.swarm, CacheLimit: n.config.CacheLimit, Calm: n.calm, Plan: n.latestPlan, FillLimit: n.fillLimit(), Log: n.log,
+		Swarm: n.swarm, CacheLimit: n.config.CacheLimit, Calm: n.calm, Plan: n.latestPlan, Removed: n.removed, FillLimit: n.fillLimit(), Log: n.log,
 		IsRoot: n.swarm.IsRoot, InUse: func() bool { return len(n.resolver.known.Get()) > 0 }, Capped: n.config.BackgroundRate > 0,
 		Decode: n.decoded.Expect, WasRead: n.decoded.Holds, WatchCache: func(refs []piece.Ref) prefetch.Watch { return n.swarm.WatchCache(refs) },
 	})
@@ -49,6 +50,15 @@ func (n *Node) latestPlan(ctx context.Context, r prefetch.Release) piece.Ref {
 	}
 	n.origins.Release(image)
 	return image.Plan
+}
+
+// removed finds out what followList cannot, since an image whose upload never ended was never in the origins' list.
+func (n *Node) removed(ctx context.Context, r prefetch.Release) bool {
+	image, err := n.resolver.resolve(ctx, catalog.Ref{Name: r.Name, Digest: r.Digest.String()})
+	if err == nil {
+		n.origins.Release(image)
+	}
+	return errors.Is(err, originapi.ErrRemoved) || errors.Is(err, originapi.ErrNotFound)
 }
 
 // followShare tells the placer this host's share. A drained host has none, since nobody asks it.

@@ -96,7 +96,7 @@ func (s tallied) Get(ctx context.Context, ref piece.Ref, need piece.Need) ([]byt
 // so the cache spares it, with the image's own share, until the host has fetched the rest of the image too.
 func (n *Node) keepHot(ctx context.Context, digest piece.Name, hot []piece.Ref) error {
 	releaseShare, releaseHot := n.placer.Spare(digest), n.swarm.SpareInCache(hot)
-	err := prefetch.Keep(ctx, tallied{n.swarm, &n.hotFetched}, hot, piece.Bulk)
+	err := prefetch.KeepHot(ctx, tallied{n.swarm, &n.hotFetched}, hot, n.config.CacheLimit)
 	n.tasks.Go(func() {
 		defer releaseShare()
 		defer releaseHot()
@@ -178,7 +178,7 @@ func (w *warmer) persist(ctx context.Context, ref catalog.Ref, pace boot.Pace) (
 	}
 }
 
-// fetch returns the hot pieces, which may not have reached the disk yet.
+// fetch returns the hot pieces, which may not all have been fetched, or have reached the disk.
 func (w *warmer) fetch(ctx context.Context, image originapi.Image, pace boot.Pace) ([]piece.Ref, error) {
 	start := time.Now()
 	use := w.node.images.Use(image, pace)

@@ -1,6 +1,8 @@
 package swarm
 
 import (
+	"time"
+
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/swarm/cache"
 	"swarmboot/internal/swarm/grid"
@@ -13,7 +15,7 @@ func (s *Swarm) Kept(name piece.Name) (listed, durable bool) { return s.cache.Ke
 func (s *Swarm) CacheRoom() int64 { return s.cache.Room() }
 
 // CacheFault tells a caller who asks again and again that the cache's disk has stopped working.
-func (s *Swarm) CacheFault() error { return s.cache.Fault() }
+func (s *Swarm) CacheFault(since time.Time) error { return s.cache.Fault(since) }
 
 // Renew is Has, and has the cache keep the piece as if it had just been read.
 func (s *Swarm) Renew(name piece.Name) bool { return s.cache.Renew(name) }

@@ -48,7 +48,7 @@
 //
 // # Warming
 //
-// To warm an image, a host fetches its hot set, up to half of the cache, and then places it. Until that is done, and for at most ten
-// minutes, a full cache evicts other pieces first. A host that has attached an image fetches its successors' hot sets without being
-// asked. A commit is no successor until it is tagged.
+// To warm an image, a host fetches its hot set and places the image. It fails if the hot set is over three quarters of the cache.
+// Until that is done, and for at most ten minutes, a full cache evicts other pieces first. A host that has attached an image fetches
+// its successors' hot sets without being asked, up to half of the cache. A commit is no successor until it is tagged.
 package prefetch

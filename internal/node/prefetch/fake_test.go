@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 	"testing"
 	"testing/synctest"
 
@@ -86,7 +87,7 @@ func (s *fakeSwarm) Kept(name piece.Name) (listed, durable bool) {
 
 func (s *fakeSwarm) CacheRoom() int64 { return s.room }
 
-func (s *fakeSwarm) CacheFault() error {
+func (s *fakeSwarm) CacheFault(time.Time) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.fault

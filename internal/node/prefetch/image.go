@@ -174,8 +174,8 @@ func (m *Image) releaseBulk(g *guide, read int64) {
 	}
 }
 
-// Warm fetches the plan's hot set, or as much of it as fits in half of the cache, and returns those pieces.
-// Without a plan there is nothing to wait for.
+// Warm fetches the plan's hot set, or as much of it as fits in half of the cache. It returns the whole set, for a caller
+// that must answer for it to pass to KeepHot. Without a plan there is nothing to wait for.
 func (m *Image) Warm(ctx context.Context) ([]piece.Ref, error) {
 	select {
 	case <-m.planned:
@@ -199,7 +199,7 @@ func (m *Image) Warm(ctx context.Context) ([]piece.Ref, error) {
 	if err := getAll(ctx, m.Swarm, hot, urgency); err != nil {
 		return nil, fmt.Errorf("warming the image: %w", err)
 	}
-	return hot, nil
+	return g.hot, nil
 }
 
 // within returns the longest prefix of refs that takes at most budget stored bytes.

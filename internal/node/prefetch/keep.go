@@ -22,6 +22,9 @@ const (
 // ErrNotKept means that a host's cache dropped pieces as fast as they were fetched.
 var ErrNotKept = errors.New("the cache does not keep what it fetches: check that its disk works and has room")
 
+// ErrHotTooLarge means that a host cannot be warm.
+var ErrHotTooLarge = errors.New("what boots of the image read does not fit in three quarters of the host's cache: raise --cache-size")
+
 // DurableSwarm is a swarm that can say what has reached the host's disk.
 type DurableSwarm interface {
 	Swarm
@@ -31,8 +34,8 @@ type DurableSwarm interface {
 	Renew(name piece.Name) bool
 	// CacheRoom is the most that the cache can hold now.
 	CacheRoom() int64
-	// CacheFault tells a caller who asks again and again that the cache's disk has stopped working.
-	CacheFault() error
+	// CacheFault tells a caller who has asked again and again since some time that the cache's disk has stopped working.
+	CacheFault(since time.Time) error
 }
 
 // cacheError is a failure of the host's own disk, which whoever waits must hear of.
@@ -43,6 +46,14 @@ func (e cacheError) Unwrap() error { return e.error }
 // Keep returns when all of some pieces are on the host's disk at once. It fetches those that are missing.
 func Keep(ctx context.Context, host DurableSwarm, refs []piece.Ref, u piece.Urgency) error {
 	return watchingCache(ctx, host, func(ctx context.Context) error { return keep(ctx, host, refs, u) })
+}
+
+// KeepHot is Keep for an image's hot set, in a cache of limit bytes.
+func KeepHot(ctx context.Context, host DurableSwarm, hot []piece.Ref, limit int64) error {
+	if storedSize(hot) > limit*3/4 {
+		return ErrHotTooLarge
+	}
+	return Keep(ctx, host, hot, piece.Bulk)
 }
 
 func keep(ctx context.Context, host DurableSwarm, refs []piece.Ref, u piece.Urgency) error {
@@ -79,11 +90,12 @@ func awaitDisk(ctx context.Context, host DurableSwarm, name piece.Name) error {
 func watchingCache(ctx context.Context, host DurableSwarm, work func(context.Context) error) error {
 	var fault error
 	var watcher sync.WaitGroup
+	began := time.Now()
 	ctx, cancel := context.WithCancel(ctx)
 	watcher.Go(func() {
 		defer cancel()
 		for fault == nil && retry.Sleep(ctx, time.Second) {
-			if err := host.CacheFault(); err != nil {
+			if err := host.CacheFault(began); err != nil {
 				fault = cacheError{err}
 			}
 		}

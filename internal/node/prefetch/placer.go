@@ -38,6 +38,8 @@ type PlacerConfig struct {
 	Calm       *Calm
 	// Plan returns the head of an image's latest plan, or zero.
 	Plan func(context.Context, Release) piece.Ref
+	// Removed, if set, reports whether the origins have given an image up. It is asked of one that could not be fetched.
+	Removed func(context.Context, Release) bool
 	// Decode is as in Config, and WasRead reports whether the host's guests have lately read a piece.
 	Decode  func(refs []piece.Ref, u piece.Urgency) []piece.Ref
 	WasRead func(piece.Name) bool
@@ -135,7 +137,7 @@ func (p *Placer) place(r Release, came time.Time, told bool) {
 	defer p.mu.Unlock()
 	g, known := p.moveUp(r, came)
 	g.told = g.told || told
-	if !known {
+	if !known || told && !g.settled { // an early image is ordered again when its upload ends
 		p.restart()
 	}
 }
@@ -306,6 +308,9 @@ func (p *Placer) placeAll(ctx context.Context, share grid.Share, placings []*pla
 		})
 		if !p.judge(ctx, "placed", g, found[i].lackedShare, start, err) {
 			finished, found[i] = false, survey{}
+			if ctx.Err() == nil && p.Removed != nil && p.Removed(ctx, g.Release) {
+				p.Drop(g.Digest)
+			}
 		}
 		if err == nil {
 			p.watchShare(g, share, placed)

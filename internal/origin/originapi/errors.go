@@ -11,6 +11,7 @@ import (
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/platform/vfs"
 )
 
 // Errors that keep their identity across the API.
@@ -75,7 +76,7 @@ func WriteError(w http.ResponseWriter, err error) {
 }
 
 func statusOf(err error) int {
-	if retry.Worthwhile(err) && !errors.Is(err, ErrUnknown) {
+	if (retry.Worthwhile(err) || vfs.NoRoom(err)) && !errors.Is(err, ErrUnknown) {
 		return http.StatusServiceUnavailable
 	}
 	for _, known := range statuses {

@@ -63,8 +63,9 @@ func (c *Cache) listable() int64 {
 	return int64(min(float64(c.stats.Bytes)/float64(len(c.index))*float64(c.config.MaxPieces), float64(c.config.Limit)))
 }
 
-// Fault tells a caller who asks again and again that the disk has refused or held up all work for a while.
-func (c *Cache) Fault() error {
+// Fault tells a caller who has asked again and again since some time that the disk has refused or held up all work for a while.
+// The time before that does not count, since nobody may have watched the disk then.
+func (c *Cache) Fault(since time.Time) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	why := c.refusal
@@ -74,7 +75,7 @@ func (c *Cache) Fault() error {
 	if why == nil || c.progress.clock != c.clock || c.progress.at.IsZero() {
 		c.progress = progress{c.clock, time.Now()}
 	}
-	if time.Since(c.progress.at) < stuckAfter {
+	if min(time.Since(c.progress.at), time.Since(since)) < stuckAfter {
 		return nil
 	}
 	return fmt.Errorf("the cache in %s cannot be written: %w", c.config.Dir, why)

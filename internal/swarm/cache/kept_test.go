@@ -25,9 +25,10 @@ func TestACacheSaysWhyItKeepsNothing(t *testing.T) {
 			cure := sicken(t, disk)
 			all := r.fill(1, 10, 1000, Share)
 			check := func(want error) {
-				_ = r.Fault()
+				began := time.Now()
+				_ = r.Fault(began)
 				time.Sleep(stuckAfter)
-				if err := r.Fault(); !errors.Is(err, want) {
+				if err := r.Fault(began); !errors.Is(err, want) {
 					t.Errorf("the fault is %v, want %v", err, want)
 				}
 				for name := range all {
@@ -41,6 +42,23 @@ func TestACacheSaysWhyItKeepsNothing(t *testing.T) {
 			check(nil)
 		})
 	}
+}
+
+func TestAStallIsNotTimedFromAnEarlierCallersQuestion(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		disk := crashfs.New(1)
+		r := openRig(t, disk, 64<<20)
+		_ = r.Fault(time.Now())
+		time.Sleep(time.Minute)
+		began := time.Now()
+		defer hang(t, disk)()
+		r.fill(1, 10, 1000, Share)
+		time.Sleep(3 * time.Second)
+		if err := r.Fault(began); err != nil {
+			t.Errorf("after 3 s: %v", err)
+		}
+	})
 }
 
 func TestRoomIsTheLimitOrWhatTheDiskCanGive(t *testing.T) {

@@ -17,6 +17,9 @@ const (
 	promisedLoad = 5 << 20
 )
 
+// lackPatience is how long anyone but a guest waits for a piece that the origins lack. It outlasts an origin's repair of the piece.
+const lackPatience = 5 * time.Second
+
 // queued is the urgency of a fetch that has not started, because it waits for a guest's share of the window, or for a lane.
 const queued = piece.Urgency(piece.Urgencies)
 
@@ -24,7 +27,7 @@ const queued = piece.Urgency(piece.Urgencies)
 type Reader interface {
 	// Deliver says how long the piece was held up by an origin, on this host or on its way here. Others share data.
 	Deliver(data []byte, forOrigin time.Duration)
-	// Fail says that Config.Timeout has run out.
+	// Fail says that the reader has waited as long as dismissReaders lets it.
 	Fail()
 }
 
@@ -38,6 +41,7 @@ type Need struct {
 type reader struct {
 	Reader
 	hopeAt time.Duration // when an origin last could have sent the piece
+	guest  bool
 }
 
 // flow is the demand of one guest.
@@ -64,7 +68,7 @@ func (fl *flow) enqueue(t turn) {
 }
 
 // Want fetches a piece for a reader, whether or not it is stored. It keeps trying until it
-// can deliver, until Abandon, or until Config.Timeout runs out.
+// can deliver, until Abandon, or until the reader is dismissed.
 func (s *Scheduler) Want(ref piece.Ref, need Need, r Reader) {
 	s.begin()
 	if need.Urgency == piece.Idle {
@@ -72,12 +76,12 @@ func (s *Scheduler) Want(ref piece.Ref, need Need, r Reader) {
 		return
 	} else if need.Urgency != piece.Demand {
 		f := s.fetchFor(ref, need.Urgency, 0)
-		f.readers = append(f.readers, reader{r, s.now})
+		f.readers = append(f.readers, reader{Reader: r, hopeAt: s.now})
 		s.advance(f)
 		return
 	}
 	f, fl := s.fetchFor(ref, queued, 0), s.flowOf(s.firstGuest+wire.Guest(need.Guest))
-	f.readers = append(f.readers, reader{r, s.now})
+	f.readers = append(f.readers, reader{Reader: r, hopeAt: s.now, guest: true})
 	if f.demanded() || len(fl.queue) == 0 && s.mayStart(fl) {
 		s.demand(f, fl, need.Since)
 	} else {
@@ -98,6 +102,7 @@ func (s *Scheduler) Abandon(name piece.Name, r Reader) {
 
 // dismissReaders fails the readers whose timeout has run out. It runs only while no origin that
 // may have the piece is linked, and not while this host's own link crawls, so a long queue fails nobody.
+// Only a guest waits that long for a piece that nobody has. Other work fails soon, so that it holds up nothing, and is tried again later.
 func (s *Scheduler) dismissReaders(f *fetch) {
 	if len(f.readers) == 0 {
 		return
@@ -105,11 +110,12 @@ func (s *Scheduler) dismissReaders(f *fetch) {
 	hope := slices.ContainsFunc(s.peers.origins, func(p *peer) bool {
 		return (p.state == linked || s.crawling()) && !slices.Contains(f.lacking, p)
 	})
+	nobodyHasIt := len(f.lacking) > 0 && !s.hopeful(f) && f.sweep.next >= s.view.TourLength()
 	for i := len(f.readers) - 1; i >= 0; i-- {
 		r := &f.readers[i]
 		if hope {
 			r.hopeAt = s.now
-		} else if s.config.Timeout > 0 && s.now-r.hopeAt >= s.config.Timeout {
+		} else if s.config.Timeout > 0 && s.now-r.hopeAt >= s.config.Timeout || !r.guest && nobodyHasIt && s.now-r.hopeAt >= lackPatience {
 			r.Fail()
 			f.dropReader(i)
 		}

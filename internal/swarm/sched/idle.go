@@ -54,7 +54,7 @@ func (s *Scheduler) inLull() bool {
 // wantIdly has a reader wait in the backlog, so that it yields to other work and keeps to the rate cap.
 func (s *Scheduler) wantIdly(ref piece.Ref, r Reader) {
 	f := s.fetchFor(ref, queued, 0)
-	f.readers = append(f.readers, reader{r, s.now})
+	f.readers = append(f.readers, reader{Reader: r, hopeAt: s.now})
 	if f.lane == nil {
 		s.backlog.serial++
 		s.enqueue(wish{ref: ref, serial: s.backlog.serial, at: s.now, awaited: true}, piece.Idle)
