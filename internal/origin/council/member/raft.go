@@ -118,7 +118,8 @@ func (m *Member) step(message *pb.Message) {
 	}
 	_ = m.node.Step(message)
 	status, from := m.node.BasicStatus(), message.GetFrom()
-	if from != m.id && (status.Lead == from || status.GetVote() == from && message.GetType() == pb.MsgVote) {
+	leads := status.Lead == from && message.GetType() != pb.MsgPreVote // A leader that asks for votes has stepped down.
+	if from != m.id && (leads || status.GetVote() == from && message.GetType() == pb.MsgVote) {
 		m.putOffCampaign(leaseTicks + 2)
 	}
 }

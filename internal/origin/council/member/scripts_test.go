@@ -351,3 +351,15 @@ func TestAMemberRejoinsThoughTheLogTakesLongToReachIt(t *testing.T) {
 	s.timeout = time.Second
 	s.rejoin(func(_, _ *machine) { s.logTime = 2 * s.timeout })
 }
+
+// Its own calls still get their replies, as behind a firewall that closes its port.
+func TestALeaderThatTakesNoCallsIsReplaced(t *testing.T) {
+	for seed := range uint64(20) {
+		s := newScript(t, seed, 3)
+		members := s.startAll()
+		s.intercept = func(_, to *machine, _ *member.Request, _ func()) bool { return to == members[0] }
+		if took := s.serves(members[1:]...); took > 4*time.Second {
+			t.Errorf("seed %d took %v", seed, took)
+		}
+	}
+}
