@@ -33,8 +33,8 @@ under which a file was proven, and the same for every file below it. These doubt
 | Another user could forge a note. | A folder that others can write has no notes. |
 | A reused piece has rotted, or an origin lacks it. | The destination rereads the whole image before success. The command then runs again without notes. |
 
-`--base` has no such proof, because qcow2 does not record its backing file's content. It is the user's word, so it is never a default. A tag is refused, and so
-is a backing file that a note shows to be another image.
+qcow2 does not record its backing file's content, and `--base` first rested on the user's word. That [published corrupt disks](bugs/X104-wrong-base-publishes-corrupt-disk.md).
+Now the backing file is compared with the base, or its name has the base's digest. A tag is refused.
 
 Reflink copies of qcow2 files are compared too, table by table, since copying and customising is how most such images are built.
 

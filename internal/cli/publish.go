@@ -33,9 +33,9 @@ type publishCommand struct {
 	// FollowBacking publishes an overlay without flattening it first. It is off because an image can name any local file as its
 	// backing file, and so have that published. Turn it on for images of your own build. See journal/reading-images.md.
 	FollowBacking bool `xor:"backing" help:"Read the backing files and extents that an image names."`
-	// Base publishes an overlay on a machine that lacks its backing file. It is off because nothing proves that the overlay was
-	// made on that image. Set it where the pipeline knows so. See journal/reading-the-change.md.
-	Base string `env:"-" config:"table" xor:"backing" placeholder:"NAME" help:"The published image that a qcow2 overlay was made on. It takes the place of the backing file."`
+	// Base publishes an overlay on a machine that lacks its backing file. It is off because the overlay must then name
+	// that file by the image's digest. Set it where the pipeline does so. See journal/reading-the-change.md.
+	Base string `env:"-" config:"table" xor:"backing" placeholder:"NAME" help:"The published image that a qcow2 overlay was made on. It takes the place of the backing file, which must be at hand or be named by the image's digest."`
 	// AllowTruncated accepts a disk that was cut short on purpose. It is off because a short disk is usually a copy that broke off.
 	// Give it only for an image whose missing end is known to be unused. See journal/reading-images.md.
 	AllowTruncated bool `help:"Accept a disk that is shorter than its partition table or file system says."`

@@ -55,8 +55,11 @@ func rotPiece(o operator) (offset int64) {
 func TestAnOverlayOnANamedBaseHasTheDigestOfItsDisk(t *testing.T) {
 	t.Parallel()
 	o, data := withOverlay(t)
+	base := o.run("publish rc1.raw --name rc1")
 	must.Pass(t, os.Remove(o.path("rc1.raw")), os.WriteFile(o.path("flat.raw"), data, 0o600))
 	o.fails("publish rc2.qcow2 --name rc2 --base latest", 1, "is a tag")
+	o.fails("publish rc2.qcow2 --name rc2 --base rc1", 1, "nothing shows that it is rc1")
+	tool(t, "qemu-img", "rebase", "-u", "-F", "raw", "-b", "rc1@"+base, o.path("rc2.qcow2"))
 	change := runJSON[publishedChange](o, "publish rc2.qcow2 --name rc2 --base rc1")
 	if whole := o.run("publish flat.raw --name flat"); change.Digest != whole || change.Unread < 32*mib {
 		t.Errorf("it gives %+v, and a whole reading %s", change, whole)

@@ -169,6 +169,9 @@ func (f *farm) overlay() (next *image, args []string) {
 	defer removeWhole()
 	f.qemuImg("create", "-f", "qcow2", "-b", whole[0], "-F", "raw", path)
 	f.qemuImg("rebase", "-b", base[0], "-F", "raw", path)
+	var pinned string
+	f.locked(func() { pinned = firstRelease + "@" + f.bound[firstRelease].Digest.String() })
+	f.qemuImg("rebase", "-u", "-b", pinned, "-F", "raw", path)
 	return next, []string{"publish", path, "--name", next.name, "--base", firstRelease, "--early"}
 }
 

@@ -14,7 +14,7 @@ const maxClonesTried = 8
 // findDelta returns the smallest delta that can be proven, or nil if the whole disk must be read.
 //
 // It goes down the chain of backing files. Each qcow2 image equals the disk under it wherever its tables say so. A disk in
-// the chain is an image if the user has said so with --base, or if a note has its version. It also equals a noted file
+// the chain is an image if --base has put that in its place, or if a note has its version. It also equals a noted file
 // wherever the two share their blocks.
 func (in *input) findDelta(ctx context.Context, to Destination, known notes) (best *delta) {
 	var above []index.Range // where the input may differ from the disk in hand

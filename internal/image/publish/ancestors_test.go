@@ -198,6 +198,13 @@ func TestAReusedPieceThatHasRottedGetsNoName(t *testing.T) {
 	b.expect(c, b.flatten(c.Path))
 }
 
+// pin records in an overlay that it was made on an image.
+func (b *builder) pin(overlay, name string) {
+	to := must.Get(ToStore(b.Context(), b.store, "store"))
+	defer to.Close()
+	qemu(b.T, "qemu-img", "rebase", "-u", "-F", "raw", "-b", fmt.Sprintf("%s@%v", name, must.Get(to.Image(b.Context(), name)).Digest), overlay)
+}
+
 func TestANamedBaseNeedsNoFile(t *testing.T) {
 	b, random := newBuilder(t, t.TempDir()), rand.New(rand.NewPCG(1, 3))
 	data := append(content(1, 3<<20), mixture(random, 3<<20)...)
@@ -212,6 +219,7 @@ func TestANamedBaseNeedsNoFile(t *testing.T) {
 		want := b.flatten(top)
 		must.Pass(t, os.Remove(base))
 		for _, name := range []string{"release", "commit"} {
+			b.pin(top, name)
 			c := b.config(top)
 			c.Base, c.FollowBacking = name, false
 			for range 2 {
@@ -230,15 +238,38 @@ func TestAWrongBaseIsRefused(t *testing.T) {
 	mustRun(t, b.store, stream("other", content(2, 1<<20)))
 	top := b.overlay("top", base, "write 64k 4k")
 	for want, c := range map[string]Config{
-		"published as a1 and not as other": {Path: top, Base: "other"},
-		"--base: ":                         {Path: top, Base: "absent"},
-		"with a backing file":              {Path: base, Base: "a1"},
+		"holds another disk than other": {Path: top, Base: "other"},
+		"--base: ":                      {Path: top, Base: "absent"},
+		"with a backing file":           {Path: base, Base: "a1"},
 	} {
 		c.Name, c.Notes = "b", b.notes
 		_, _, err := run(t.Context(), b.store, c)
 		mustSay(t, err, want)
 	}
 	b.expect(Config{Name: "b", Path: top, Base: "a1", Notes: b.notes}, b.flatten(top))
+}
+
+func TestABaseIsNeverTakenOnTheUsersWord(t *testing.T) {
+	b := newBuilder(t, t.TempDir())
+	first := b.save("rc1.raw", append(content(1, 3<<20), make([]byte, 3<<20)...))
+	second := b.overlay("rc2", first, "write -P 2 5M 512")
+	top := b.overlay("rc3", second, "write -P 3 1M 4k")
+	want := b.flatten(top)
+	mustRun(t, b.store, stream("rc1", b.flatten(first)))
+	mustRun(t, b.store, stream("rc2", b.flatten(second)))
+	refuse := func(base, why string) {
+		t.Helper()
+		_, _, err := run(t.Context(), b.store, Config{Name: "refused", Path: top, Base: base})
+		mustSay(t, err, why)
+	}
+	refuse("rc1", "holds another disk")
+	b.expect(Config{Name: "compared", Path: top, Base: "rc2"}, want)
+	must.Pass(t, os.Remove(second))
+	refuse("rc1", "nothing shows")
+	refuse("rc2", "nothing shows")
+	b.pin(top, "rc2")
+	refuse("rc1", "nothing shows")
+	b.expect(Config{Name: "pinned", Path: top, Base: "rc2"}, want)
 }
 
 // mountNew makes a file system that can share blocks. It returns its folder, and a way to mount it anew.

@@ -27,6 +27,9 @@ func (in *input) follow(ctx context.Context, image *layer, role, name string) (*
 	if err != nil {
 		return nil, err
 	}
+	if info, err := os.Stat(path); err == nil && info.Mode()&os.ModeCharDevice != 0 { // Merely opening one may do harm.
+		return nil, fmt.Errorf("the %s of %s is not a file or a block device", role, image.name)
+	}
 	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0) // A named pipe would wait for its writer.
 	if err != nil {
 		return nil, fmt.Errorf("the %s of %s: %w", role, image.name, err)

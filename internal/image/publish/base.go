@@ -44,7 +44,7 @@ func newBaseImage(ctx context.Context, from piece.Source, r store.Record) *baseI
 }
 
 // openBase returns the image that the user has named in place of an overlay's backing file.
-func (in *input) openBase(ctx context.Context, overlay *layer, backingName string) (*baseImage, error) {
+func (in *input) openBase(ctx context.Context, overlay *layer, h qcow2Header) (*baseImage, error) {
 	name := in.config.Base
 	to, err := in.config.To(ctx)
 	if err != nil {
@@ -56,16 +56,11 @@ func (in *input) openBase(ctx context.Context, overlay *layer, backingName strin
 	} else if r.Name != name {
 		return nil, fmt.Errorf("--base needs an image's name, and %s is a tag, which may have moved since the overlay was made; it now stands for %s", name, r.Name)
 	}
-	if path, err := backingPath(overlay.file.Name(), backingName); err == nil && overlay.local {
-		if other := in.readNotes().otherImageOf(ctx, to, path, r.Digest); other != "" {
-			return nil, fmt.Errorf("%s has the backing file %q, which was published as %s and not as %s", overlay.name, backingName, other, name)
-		}
-	}
 	base := newBaseImage(ctx, to, r)
 	if _, err := base.lookup(nil, 0, 1); errors.Is(err, fs.ErrPermission) {
 		return nil, fmt.Errorf("--base needs a key that may read %s, which a contributor's may only once the origins are upgraded", name)
 	}
-	return base, nil
+	return base, in.proveBase(ctx, overlay, h, base)
 }
 
 func (b *baseImage) lookup(dst []index.Entry, from, to int64) ([]index.Entry, error) {

@@ -108,28 +108,3 @@ func (n note) openFile() *os.File {
 	}
 	return file
 }
-
-// otherImageOf returns the image that a file is known to be, unless it is also known to be one with this digest.
-func (all notes) otherImageOf(ctx context.Context, to Destination, path string, digest piece.Name) (name string) {
-	path, err := filepath.EvalSymlinks(path)
-	if err != nil {
-		return ""
-	}
-	path, _ = filepath.Abs(path) // No note has the empty path.
-	for _, n := range all {
-		if n.Path != path {
-			continue
-		}
-		file := n.openFile()
-		if file == nil {
-			continue
-		}
-		file.Close()
-		if n.Digest == digest {
-			return ""
-		} else if n.image(ctx, to) != nil {
-			name = n.Name
-		}
-	}
-	return name
-}
