@@ -7,7 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"path"
 	"slices"
+	"strings"
 
 	"github.com/klauspost/compress/flate"
 )
@@ -23,10 +26,24 @@ type archivedFile struct {
 	name    string
 	size    int64
 	content io.Reader
+	link    string // If set, it is a link or a device, and has no content of its own. This is the path of what it stands for.
 }
 
-// An archiveReader moves on to an archive's next plain file. After the last, it checks the archive's end and returns io.EOF.
+// An archiveReader moves on to an archive's next file. After the last, it checks the archive's end and returns io.EOF.
 type archiveReader func() (archivedFile, error)
+
+var errUnclosedTar = errors.New("the tar archive lacks the mark of its end, so it may be truncated; if it is whole, give --sha256")
+
+// memberPath gives all spellings of a path in an archive one form.
+func memberPath(parts ...string) string { return path.Join("/", path.Join(parts...))[1:] }
+
+// symbolicLink is a file that stands for another, which may be outside the archive.
+func symbolicLink(name, target string) archivedFile {
+	if !path.IsAbs(target) {
+		target = path.Join(path.Dir(memberPath(name)), target)
+	}
+	return archivedFile{name: name, content: strings.NewReader(""), link: target}
+}
 
 // openArchive returns the only disk in an archive. Its stream ends cleanly only if no second disk follows.
 func (in *input) openArchive(ctx context.Context, l *layer, k *kind) (*layer, error) {
@@ -42,29 +59,16 @@ func (in *input) openArchive(ctx context.Context, l *layer, k *kind) (*layer, er
 		next = readZip(l.file)
 		in.growth.countAtOnce(l.file.size)
 	}
-	search := &diskSearch{next: next}
-	disk, err := search.nextDisk(ctx)
-	if err == nil && disk.content == nil {
-		err = fmt.Errorf("it is %s with no disk image in it; a disk has a partition table, a file system, an image's header, or a name such as disk.raw", k.what)
-	}
+	disk, err := in.onlyDisk(ctx, next, k.what, l.fileName)
 	if err != nil {
 		return nil, in.readError(err)
 	}
-	whole := io.MultiReader(disk.content, readerFunc(func([]byte) (int, error) {
-		other, err := search.rival(ctx, disk)
-		if err != nil {
-			return 0, err
-		} else if other.content != nil {
-			return 0, fmt.Errorf("it is %s with both %s and %s in it, and only one disk can be published: %s", k.what, printable(disk.name), printable(other.name), unpack)
-		}
-		return 0, io.EOF
-	}))
 	// An archive states each file's length, so what is known about the end of the layers around it no longer matters.
-	return &layer{name: fmt.Sprintf("%s in %s", printable(disk.name), l.name), fileName: disk.name, stream: in.growth.bound(whole)}, nil
+	return &layer{name: fmt.Sprintf("%s in %s", printable(disk.name), l.name), fileName: disk.name, stream: in.growth.bound(disk.content)}, nil
 }
 
 func readTar(source io.Reader, after *trailer) archiveReader {
-	files := tar.NewReader(source)
+	files := newTarReader(source)
 	explain := func(err error) error { return explainTar("the tar archive is truncated or damaged", err) }
 	content := readerFunc(func(p []byte) (int, error) {
 		n, err := files.Read(p)
@@ -76,10 +80,18 @@ func readTar(source io.Reader, after *trailer) archiveReader {
 			switch {
 			case failed(err):
 				return archivedFile{}, explain(err)
+			case err != nil && !files.closed:
+				return archivedFile{}, errUnclosedTar
 			case err != nil:
-				return archivedFile{}, finishTar(source, after)
+				return archivedFile{}, finishTar(files.source, after)
 			case isPlainFile(entry):
-				return archivedFile{entry.Name, entry.Size, content}, nil
+				return archivedFile{name: entry.Name, size: entry.Size, content: content}, nil
+			case entry.Typeflag == tar.TypeLink:
+				return archivedFile{name: entry.Name, content: content, link: memberPath(entry.Linkname)}, nil
+			case entry.Typeflag == tar.TypeSymlink:
+				return symbolicLink(entry.Name, entry.Linkname), nil
+			case !slices.Contains([]byte{tar.TypeDir, 'D', 'V'}, entry.Typeflag): // The others are GNU's for a folder and a label.
+				return symbolicLink(entry.Name, "/"), nil
 			}
 		}
 	}
@@ -95,7 +107,7 @@ func finishTar(rest io.Reader, after *trailer) error {
 }
 
 func isPlainFile(entry *tar.Header) bool {
-	return entry.Typeflag == tar.TypeReg || entry.Typeflag == tar.TypeGNUSparse
+	return entry.Typeflag == tar.TypeReg || entry.Typeflag == tar.TypeCont || entry.Typeflag == tar.TypeGNUSparse
 }
 
 // explainTar words the errors that mean a broken archive.
@@ -119,7 +131,7 @@ func readZip(file *rawFile) archiveReader {
 		return func() (archivedFile, error) { return archivedFile{}, explain(fmt.Errorf("%w", err)) }
 	}
 	archive.RegisterDecompressor(zip.Deflate, flate.NewReader) // It is faster than the standard library's.
-	unread := slices.DeleteFunc(archive.File, func(f *zip.File) bool { return !f.Mode().IsRegular() && f.Name != "-" })
+	unread := slices.DeleteFunc(archive.File, func(f *zip.File) bool { return f.Mode().IsDir() })
 	return func() (archivedFile, error) {
 		if len(unread) == 0 {
 			return archivedFile{}, io.EOF
@@ -132,7 +144,11 @@ func readZip(file *rawFile) archiveReader {
 		} else if err != nil {
 			return archivedFile{}, explain(fmt.Errorf("%s: %w", printable(entry.Name), err))
 		}
-		return archivedFile{entry.Name, entry.FileInfo().Size(), readerFunc(func(p []byte) (int, error) {
+		if entry.Mode()&fs.ModeSymlink != 0 {
+			target, err := io.ReadAll(io.LimitReader(content, headBytes))
+			return symbolicLink(entry.Name, string(target)), explain(err)
+		}
+		return archivedFile{name: entry.Name, size: entry.FileInfo().Size(), content: readerFunc(func(p []byte) (int, error) {
 			n, err := content.Read(p)
 			return n, explain(err)
 		})}, nil

@@ -30,7 +30,7 @@ type containerDisk struct {
 	unread []oci.Descriptor // the layers, from the bottom up. They are read from the top down.
 	open   func(oci.Descriptor) (io.Reader, error)
 	layer  io.Reader // nil between layers
-	files  *tar.Reader
+	files  *tarReader
 
 	hidden, hides []string       // the paths that the layers above replace or delete, and that this one does
 	folders       map[string]int // the highest layer, counted from the bottom, that has a folder at each path under /disk
@@ -128,13 +128,13 @@ func (d *containerDisk) nextEntry() (entry *tar.Header, err error) {
 		if err != nil {
 			return nil, err
 		}
-		d.unread, d.files = d.unread[:top], tar.NewReader(d.layer)
+		d.unread, d.files = d.unread[:top], newTarReader(d.layer)
 	}
 	entry, err = d.files.Next()
 	if err == nil || failed(err) {
 		return entry, explainTar(brokenLayer, err)
 	}
-	if _, err := io.Copy(io.Discard, d.layer); err != nil { // its digest is checked at its very end
+	if _, err := io.Copy(io.Discard, d.files.source); err != nil { // its digest is checked at its very end
 		return nil, err
 	}
 	d.layer, d.hidden, d.hides = nil, append(d.hidden, d.hides...), nil

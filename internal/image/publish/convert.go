@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,8 +18,6 @@ import (
 	"swarmboot/internal/platform/lazy"
 	"swarmboot/internal/platform/retry"
 )
-
-const vhdMagic = "conectix"
 
 // A conversion has qemu-img write an image's disk to a scratch file. qemu-img probes no format and opens no file by a
 // name from the image: it is given each file as a descriptor, once that file has passed the same checks as any source.
@@ -53,7 +50,7 @@ func (in *input) openForeignImage(ctx context.Context, l *layer, k *kind) (disk,
 	if err != nil {
 		return nil, 0, err
 	}
-	if len(c.layers) == 1 && c.mapped != nil && c.mapped.fitsFile() {
+	if len(c.layers) == 1 && c.mapped != nil {
 		return c.mapped, c.mapped.size, nil
 	}
 	scratch, err := in.scratchFile()
@@ -106,36 +103,26 @@ func (c *conversion) convert(ctx context.Context, l *layer, image blockNode, scr
 	return group.Wait()
 }
 
-// openFixedVHD needs no conversion, since such an image is the disk with a footer after it.
-func openFixedVHD(l *layer) (disk, int64, error) {
-	if len(l.tail) < sectorSize || vhdType(l.tail) != fixedVHD || binary.BigEndian.Uint64(l.tail[48:]) != uint64(l.file.size-sectorSize) {
-		return nil, 0, fmt.Errorf("%s ends like a VHD image, but not like one of its length, so it is damaged or lacks its start", l.name)
-	}
-	raw := *l.file
-	raw.size -= sectorSize
-	return &raw, raw.size, nil
-}
-
-// The types of VHD image that hold a whole disk.
-const fixedVHD, dynamicVHD = 2, 3
-
-func vhdType(footer []byte) uint32 { return binary.BigEndian.Uint32(footer[60:]) }
-
 // describe checks that an image is whole, and says how to open it.
 func (c *conversion) describe(ctx context.Context, l *layer, format Format) (blockNode, error) {
 	if err := c.in.needFile(ctx, l); err != nil {
 		return nil, err
 	}
 	image := blockNode{"driver": string(format)}
+	var err error
 	switch format {
 	case VMDK:
 		return c.describeVMDK(ctx, l)
 	case VHD:
-		// QEMU refuses a VHDX or VDI image that has a parent, but would read this one with zeros for the parent's data.
-		if len(l.head) >= sectorSize && vhdType(l.head) != dynamicVHD {
-			return nil, fmt.Errorf("%s is a differencing VHD image, which holds only a part of its disk; merge it with its parent first", l.name)
-		}
+		err = checkDynamicVHD(ctx, l.file)
 		image = blockNode{"driver": "vpc", "force_size_calc": "current_size"} // Its geometry may cover less than the disk.
+	case VHDX:
+		_, err = readVHDX(l.file)
+	case VDI:
+		err = checkVDI(l.file)
+	}
+	if err != nil {
+		return nil, err
 	}
 	path, err := c.passLayer(ctx, l)
 	if err != nil {
@@ -169,16 +156,16 @@ func (c *conversion) passLayer(ctx context.Context, l *layer) (string, error) {
 	return c.pass(raw.file), nil
 }
 
-// survey maps an image of one file. It fails if there is data past that file's end, which QEMU would read as zeros.
+// survey maps an image of one file. It fails unless each run of data has a place of its own within that file.
 func (c *conversion) survey(ctx context.Context, l *layer, image blockNode) error {
 	size, err := c.diskSize(ctx, l, image) // first, since the map of a disk that is too large takes minutes
 	if err != nil {
 		return err
 	}
 	file := c.layers[len(c.layers)-1]
-	if image["driver"] == string(VHDX) { // QEMU itself refuses one that is truncated.
-		c.mapped = mapVHDX(file, size)
-		return nil
+	if image["driver"] == string(VHDX) {
+		c.mapped, err = mapVHDX(file, size)
+		return err
 	}
 	output, err := c.run(ctx, l, "map", "--output=json", image.String())
 	if err != nil {
@@ -196,8 +183,8 @@ func (c *conversion) survey(ctx context.Context, l *layer, image blockNode) erro
 	c.mapped = mapped
 	for _, e := range extents {
 		switch {
-		case e.Offset != nil && *e.Offset+e.Length > file.size:
-			return fmt.Errorf("%s is truncated: it ends before offset %d; %s", l.name, *e.Offset+e.Length, downloadAgain)
+		case e.Offset != nil && *e.Offset+e.Length > file.size: // QEMU may call such a run zeros.
+			return file.reaches(*e.Offset + e.Length)
 		case e.Zero:
 		case e.Offset == nil: // It is compressed.
 			c.mapped = nil
@@ -205,7 +192,7 @@ func (c *conversion) survey(ctx context.Context, l *layer, image blockNode) erro
 			mapped.runs = append(mapped.runs, mappedRun{e.Start, e.Start + e.Length, *e.Offset})
 		}
 	}
-	return nil
+	return mapped.check()
 }
 
 // diskSize fails for a disk that is larger than any image may be.

@@ -8,6 +8,10 @@
 // 2 GiB of those 256 may be other bytes than zeros, and only 32 GiB may come before the first data. A file from `zstd --long=31` takes up
 // to 4 GiB of memory. An archive may hold 32 files beside its disk, and none of them may hide a second disk.
 //
+// A tar or zip archive, an OVA, a box and an OCI artifact share one rule of choice, in onlyDisk. A link that leads out of an archive counts
+// as a second disk, and so does an empty file that is named as one. A tar archive needs the mark of its end, unless a checksum, a size or
+// its own list of files shows that nothing is missing.
+//
 // An image or a zip archive that is downloaded, piped or packed is first saved in TMPDIR. A VMDK, VHD, VHDX or VDI is read in place if it is
 // one uncompressed file on ext4, XFS, Btrfs or F2FS, and otherwise needs room for its data in TMPDIR. Backing files and VMDK extents are
 // followed only on request, and only for an image that is a plain local file.
@@ -19,6 +23,7 @@
 //
 // A download follows 10 redirects, and keeps the link's query out of messages. It waits a quarter of an hour for an answer, resumes after a
 // break, tries again after a bad mirror, and obeys a Retry-After of up to 5 minutes. It gives up after two minutes of fruitless tries.
+// Without a checksum, it resumes only under the same ETag or date, and otherwise reads again from the start and compares.
 //
 // A registry must use https unless it is on loopback. A tag gives the image for this machine's architecture, or is refused. An address with
 // a digest gives that image on any machine. A checksum applies to the one disk file in the image.
@@ -42,6 +47,7 @@
 //   - The name is new, since publishing a name again is a repair.
 //
 // With --base, the origins stand in for the backing file. If the base is a commit, or was published by 0.4.0, all of it is fetched.
+// So it is if the backing file is at hand and not remembered, since the two are then compared.
 //
 // A checksum covers the whole of the file that is named, and one core computes it. So it costs little for an overlay, and much for a
 // reflink copy.

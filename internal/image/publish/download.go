@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,6 +36,9 @@ type download struct {
 	size   int64 // -1 if unknown
 	soFar  xxh3.Hasher
 	ended  bool
+	// validator is how the server has labelled a file that starts with all the bytes so far.
+	validator string
+	unjoined int64 // the last offset at which no reply could be joined
 
 	reply *response // nil between connections
 }
@@ -141,7 +145,7 @@ func (d *download) advance(p []byte, timeout time.Duration) (int, error) {
 
 // connect gets a reply that goes on from the offset, or that shows the download to be complete.
 func (d *download) connect(timeout time.Duration) (err error) {
-	d.reply, err = d.await(d.ctx, d.offset)
+	d.reply, err = d.ask()
 	if err != nil {
 		return err
 	}
@@ -168,8 +172,32 @@ func (d *download) connect(timeout time.Duration) (err error) {
 			return retry.Later(err)
 		}
 	}
-	d.size = max(d.size, d.reply.size)
+	d.size, d.validator = max(d.size, d.reply.size), validatorOf(d.reply)
 	return nil
+}
+
+// ask starts again from the beginning if a reply may not be joined. Mirrors may label one file differently, so the bytes decide.
+func (d *download) ask() (*response, error) {
+	if d.offset != d.unjoined {
+		reply, err := d.await(d.ctx, d.offset)
+		if err != nil || d.mayJoin(reply) {
+			return reply, err
+		}
+		reply.close()
+		d.unjoined = d.offset
+		d.tell("the server does not say that it still has the same file, so it is read again from its start, which --sha256 makes needless")
+	}
+	return d.await(d.ctx, 0)
+}
+
+// mayJoin reports whether a reply may go on from the bytes so far. Unless a checksum covers the whole, the server must say that both
+// are of one version: a second download is no check on that, since it may break at the same places and get the same mixture.
+func (d *download) mayJoin(reply *response) bool {
+	return d.summed || reply.StatusCode != http.StatusPartialContent || reply.start == 0 || d.validator != "" && d.validator == validatorOf(reply)
+}
+
+func validatorOf(reply *response) string {
+	return cmp.Or(reply.Header.Get("ETag"), reply.Header.Get("Last-Modified"))
 }
 
 // compareStart reads again what has already been read.

@@ -89,6 +89,19 @@ func TestAResumedDownloadNeverJoinsTwoFiles(t *testing.T) {
 	}
 }
 
+func TestTwoMirrorsPartsAreJoinedOnlyIfTheyAreOfOneFile(t *testing.T) {
+	data := content(1, 1<<20)
+	for _, tags := range [][]string{{`"a"`, `"b"`}, {"", ""}} {
+		mirrors := func(second []byte, most int) Config {
+			return Config{Path: serve(t, func(w http.ResponseWriter, r *http.Request, n int) {
+				send(w, r, [][]byte{data, second}[n%2], tags[n%2], []int{600_000, most}[n%2])
+			})}
+		}
+		mustRefuse(t, mirrors(content(2, 1<<20), 600_000), "changed on the server")
+		mustDownload(t, mirrors(data, len(data)), data)
+	}
+}
+
 func TestAChecksumSparesASecondReading(t *testing.T) {
 	data := content(1, 1<<20)
 	mustDownload(t, Config{SHA256: new(piece.Sum(data)), Path: serve(t, func(w http.ResponseWriter, r *http.Request, n int) {

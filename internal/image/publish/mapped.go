@@ -1,6 +1,11 @@
 package publish
 
-import "sort"
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+)
 
 // A mappedDisk is an image whose data lies uncompressed in one file, and is read there.
 type mappedDisk struct {
@@ -11,6 +16,8 @@ type mappedDisk struct {
 
 // A mappedRun is a range of a disk, and where it starts in the file.
 type mappedRun struct{ start, end, inFile int64 }
+
+func (r mappedRun) length() int64 { return r.end - r.start }
 
 func (m *mappedDisk) runsAfter(off int64) []mappedRun {
 	return m.runs[sort.Search(len(m.runs), func(i int) bool { return m.runs[i].end > off }):]
@@ -40,15 +47,27 @@ func (m *mappedDisk) nextData(off int64) int64 {
 	return m.size
 }
 
-// fitsFile reports whether the file is large enough to hold each run once. A bomb names the same bytes many times.
+// fitsFile reports whether each run has a place of its own in the file. A bomb names the same bytes many times.
 func (m *mappedDisk) fitsFile() bool {
-	var total int64
-	for _, run := range m.runs {
-		length := run.end - run.start
-		total += length
-		if run.inFile < 0 || run.inFile > m.file.size-length {
+	var end int64
+	for _, run := range slices.SortedFunc(slices.Values(m.runs), func(a, b mappedRun) int { return cmp.Compare(a.inFile, b.inFile) }) {
+		if run.inFile < end || run.inFile > m.file.size-run.length() {
 			return false
 		}
+		end = run.inFile + run.length()
 	}
-	return total <= m.file.size
+	return true
+}
+
+// check says why the runs do not fit the file.
+func (m *mappedDisk) check() error {
+	if m.fitsFile() {
+		return nil
+	}
+	for _, run := range m.runs {
+		if err := m.file.reaches(run.inFile + run.length()); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("%s maps the same bytes into its disk more than once, so it is damaged or a decompression bomb", m.file.name)
 }

@@ -2,8 +2,11 @@ package publish
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"path"
 	"slices"
 	"strings"
@@ -17,17 +20,47 @@ const (
 	smallCompanion = 1 << 20
 )
 
+// onlyDisk is the one rule by which a disk is chosen from a tar or zip archive, an OVA, a box or an OCI artifact, which what says.
+// The disk's content ends cleanly only if no other file can be the disk, and none is missing or fails its checksum.
+func (in *input) onlyDisk(ctx context.Context, next archiveReader, what, fileName string) (archivedFile, error) {
+	claims := newAppliance(&in.growth, fileName)
+	search := &diskSearch{next: claims.watch(func() (archivedFile, error) {
+		file, err := next()
+		if errors.Is(err, errUnclosedTar) && (in.growth.vouchedFor || len(claims.listed) > 0) { // These show what is missing.
+			err = io.EOF
+		}
+		return file, err
+	})}
+	disk, err := search.nextDisk(ctx)
+	if err != nil {
+		return disk, err
+	} else if disk.content == nil {
+		return disk, fmt.Errorf("it is %s with no disk image in it; a disk has a partition table, a file system, an image's header, or a name such as disk.raw", what)
+	}
+	disk.content = io.MultiReader(disk.content, readerFunc(func([]byte) (int, error) {
+		other, err := search.rival(ctx, disk)
+		if err != nil {
+			return 0, err
+		} else if other.link != "" {
+			return 0, fmt.Errorf("it is %s with both %s and %s in it, which is no plain file and may stand for the disk: %s", what, printable(disk.name), printable(other.name), unpack)
+		} else if other.content != nil {
+			return 0, fmt.Errorf("it is %s with both %s and %s in it, and only one disk can be published: %s", what, printable(disk.name), printable(other.name), unpack)
+		}
+		return 0, cmp.Or(claims.check(), io.EOF)
+	}))
+	return disk, nil
+}
+
 // A diskSearch tells an archive's disks from their companions. A file that might be a disk counts as one, whether or
 // not it can be read here. Otherwise a small disk beside it, such as cloud-init's, would be published in its place.
 type diskSearch struct {
 	next       archiveReader
-	companions int
-	largest    archivedFile // of the companions
+	companions []archivedFile
 }
 
 // nextDisk returns a file with nil content after the last disk.
 func (s *diskSearch) nextDisk(ctx context.Context) (archivedFile, error) {
-	for ; s.companions <= maxCompanions; s.companions++ {
+	for len(s.companions) <= maxCompanions {
 		file, err := s.next()
 		if failed(err) {
 			return file, err
@@ -39,9 +72,7 @@ func (s *diskSearch) nextDisk(ctx context.Context) (archivedFile, error) {
 		if err != nil || mayBeDisk(ctx, file.name, head) {
 			return file, err
 		}
-		if file.size > s.largest.size {
-			s.largest = file
-		}
+		s.companions = append(s.companions, file)
 	}
 	return archivedFile{}, fmt.Errorf("it is an archive of more than %d files, and not of one disk; make a disk image of those files, or unpack the one among them", maxCompanions)
 }
@@ -49,10 +80,32 @@ func (s *diskSearch) nextDisk(ctx context.Context) (archivedFile, error) {
 // rival reads the rest of the archive, and returns another file that may be the disk. Its content is nil if there is none.
 func (s *diskSearch) rival(ctx context.Context, disk archivedFile) (archivedFile, error) {
 	other, err := s.nextDisk(ctx)
-	if err == nil && other.content == nil && s.largest.size > max(disk.size, smallCompanion) && !isBootFile(s.largest.name) {
-		return s.largest, nil // It may be a disk of a kind that nothing here knows.
+	if err != nil || other.content != nil {
+		return other, err
 	}
-	return other, err
+	for _, file := range s.companions {
+		target, inside := s.resolve(memberPath(file.name))
+		if isBootFile(file.name) || target == memberPath(disk.name) {
+			continue
+		}
+		// A large file may be a disk of a kind that nothing here knows. An empty one, or a link, may be what is left of the disk.
+		if file.size > max(disk.size, smallCompanion) || !inside || isNamedAsDisk(file.name) {
+			return file, nil
+		}
+	}
+	return other, nil
+}
+
+// resolve follows links, and reports whether they end at a companion.
+func (s *diskSearch) resolve(name string) (target string, inside bool) {
+	for range s.companions {
+		at := slices.IndexFunc(s.companions, func(file archivedFile) bool { return memberPath(file.name) == name })
+		if at < 0 || s.companions[at].link == "" {
+			return name, at >= 0
+		}
+		name = s.companions[at].link
+	}
+	return name, false
 }
 
 // isBootFile knows the names of a kernel and its initial RAM disk, which are often packed, and named .img.
@@ -95,9 +148,12 @@ func mayHoldDisk(ctx context.Context, head []byte) bool {
 	return true
 }
 
-// isNamedAsDisk looks past the extensions of packers. A name that starts with "._" is macOS's for a file's attributes.
+// isAttributes knows the name under which macOS keeps another file's attributes.
+func isAttributes(name string) bool { return strings.HasPrefix(path.Base(name), "._") }
+
+// isNamedAsDisk looks past the extensions of packers.
 func isNamedAsDisk(name string) bool {
-	if strings.HasPrefix(path.Base(name), "._") {
+	if isAttributes(name) {
 		return false
 	}
 	extension := extensionOf(name)

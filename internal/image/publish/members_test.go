@@ -1,8 +1,12 @@
 package publish
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
+
+	"swarmboot/test/must"
 )
 
 func TestASmallDiskIsNotPublishedInPlaceOfTheOneBesideIt(t *testing.T) {
@@ -26,4 +30,17 @@ func TestADisksUsualCompanionsArePassedOver(t *testing.T) {
 	for _, disk := range []member{{"root.raw", root}, {"root.gz", pack(t, "gzip", root)}} {
 		mustDownload(t, Config{Path: saveAs(t, "vm.tar", tarOf(append(companions, disk)...))}, root)
 	}
+}
+
+func TestASeedIsNotPublishedInPlaceOfADiskThatIsMissing(t *testing.T) {
+	root, seed := member{"root.raw", partitioned(256 << 10)}, member{"seed.img", content(1, 8192)}
+	for _, other := range []member{{"root.raw@", nil}, {"root@", nil}, {"root.raw", nil}} {
+		mustFail(t, Config{Path: saveAs(t, "vm.tar", tarOf(other, seed))}, "both seed.img and root")
+	}
+	mustFail(t, Config{Path: saveAs(t, "vm.tar", tarOf(seed, root)[:512+8192])}, "may be truncated")
+	mustFail(t, Config{Path: saveAs(t, "vm.tar", tarOf(seed, member{"initrd", content(2, 3<<20)}, member{"root", content(3, 2<<20)}))}, "both seed.img and root")
+
+	folder := filepath.Dir(writeSparse(t, root.data))
+	must.Pass(t, os.Symlink("image", folder+"/latest.raw"), os.Link(folder+"/image", folder+"/same.raw"))
+	mustDownload(t, Config{Path: saveAs(t, "vm.tar", pack(t, "tar -cf - -C "+folder+" .", nil))}, root.data)
 }

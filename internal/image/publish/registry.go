@@ -150,6 +150,8 @@ type manifest struct {
 	Config    oci.Descriptor   `json:"config"`
 	Layers    []oci.Descriptor `json:"layers"`
 	Manifests []oci.Descriptor `json:"manifests"`
+	// ArtifactType is set if the layers are no container's, even if the configuration is like one's.
+	ArtifactType string `json:"artifactType"`
 
 	digest digest.Digest
 }

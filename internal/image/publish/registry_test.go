@@ -310,8 +310,14 @@ func TestAnArtifactsDiskIsItsLayer(t *testing.T) {
 	mustDownload(t, artifact(untitled), data)
 	mustDownload(t, artifact(raw), data)
 	mustDownload(t, artifact(notes, packed), data)
-	mustFail(t, artifact(raw, packed), "2 are named as disks")
+	mustFail(t, artifact(raw, packed), "both os.raw and os.qcow2.zst")
 	mustFail(t, artifact(file("application/wasm", "", content(1, 4096))), `an OCI artifact of type "application/wasm"`)
+
+	seed := file(oci.MediaTypeImageLayer, "seed.img", content(1, 8192))
+	mustFail(t, artifact(seed, file(oci.MediaTypeImageLayer, "rootfs.ext4", data)), "both seed.img and rootfs.ext4")
+	r.pushManifest("platform", oci.MediaTypeImageManifest, map[string]any{"layers": []oci.Descriptor{raw},
+		"artifactType": "application/vnd.unknown.artifact.v1", "config": r.pushBlob(oci.MediaTypeImageConfig, []byte(`{"os": "linux"}`))})
+	mustDownload(t, Config{Path: r.address("platform")}, data)
 
 	declared := artifact(untitled)
 	declared.Format = Raw

@@ -11,8 +11,9 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"golang.org/x/text/encoding/unicode/utf32"
 
 	"swarmboot/internal/platform/lazy"
 )
@@ -32,21 +33,32 @@ func has(data []byte, at int, magic string) bool {
 // markup matches text that starts with a tag or has one of a page's own. http.DetectContentType knows only a few starts.
 var markup = lazy.Regexp(`(?i)^\s*<[a-z!?]|<(!doctype html|html|head|body)[\s>]`)
 
-// isMarkup takes text in UTF-8 or UTF-16, with or without a byte order mark.
-func isMarkup(text []byte) bool {
-	return markup().Match(bytes.TrimLeft(bytes.ReplaceAll(text, []byte{0}, nil), "\ufeff\ufffd"))
+var wideEncodings = []encoding.Encoding{
+	utf32.UTF32(utf32.LittleEndian, utf32.IgnoreBOM), utf32.UTF32(utf32.BigEndian, utf32.IgnoreBOM),
+	unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM), unicode.UTF16(unicode.BigEndian, unicode.IgnoreBOM),
+}
+
+// textStart matches a byte order mark, or the ASCII with which every page and all JSON start.
+var textStart = lazy.Regexp(`^(\x{feff}|[\t\n\r -~]{2})`)
+
+// narrow returns text in UTF-8 with no byte order mark, whichever form of Unicode it is in. It leaves other bytes as they are.
+func narrow(head []byte) []byte {
+	const twoCharacters = 8
+	for _, wide := range wideEncodings {
+		if start, _ := wide.NewDecoder().Bytes(head[:min(len(head), twoCharacters)]); textStart().Match(start) {
+			head, _ = wide.NewDecoder().Bytes(head) // What cannot be decoded is replaced.
+			break
+		}
+	}
+	return bytes.TrimPrefix(head, []byte("\ufeff"))
 }
 
 // startsJSON reports whether some text is JSON's object or array, as far as it goes. Zeros after it make it a disk.
 func startsJSON(text []byte) bool {
-	text, _, _ = transform.Bytes(unicode.BOMOverride(transform.Nop), text) // what cannot be decoded is replaced
 	text = bytes.TrimLeft(text, "\ufeff \t\r\n")
 	err := json.NewDecoder(bytes.NewReader(text)).Decode(new(json.RawMessage))
 	return (has(text, 0, "{") || has(text, 0, "[")) && !bytes.Contains(text, []byte{0}) && (err == nil || errors.Is(err, io.ErrUnexpectedEOF))
 }
-
-// wideStart is how UTF-16 with no byte order mark starts, in either order, if its first characters are ASCII.
-var wideStart = lazy.Regexp(`^\x00?([\t\n\r -~]\x00){6}`)
 
 // identify returns nil for bytes that are of no known kind, and so may be a raw disk.
 // The tail is nil, and the size negative, while they are unknown.
@@ -60,15 +72,16 @@ func identify(head, tail []byte, size int64) *kind {
 			return k
 		}
 	}
-	contentType := http.DetectContentType(head)
+	text := narrow(head)
+	contentType := http.DetectContentType(text)
 	isText := strings.HasPrefix(contentType, "text/")
 	// A server's message is short. Disks for tests are often long text, or one letter.
 	short, ragged, filled := len(head) < headBytes, size > 0 && size%sectorSize != 0, bytes.Count(head, head[:1]) == len(head)
 	switch {
-	case strings.HasPrefix(contentType, "text/html"), strings.HasPrefix(contentType, "text/xml"), (isText || wideStart().Match(head)) && isMarkup(head):
-		return &kind{what: fmt.Sprintf("a web page that starts %.60q", head), advice: downloadAgain}
-	case isText && !filled && (short && (ragged || json.Valid(head)) || startsJSON(head)):
-		return &kind{what: fmt.Sprintf("text that starts %.60q", head), advice: downloadAgain}
+	case strings.HasPrefix(contentType, "text/html"), strings.HasPrefix(contentType, "text/xml"), isText && markup().Match(text):
+		return &kind{what: fmt.Sprintf("a web page that starts %.60q", text), advice: downloadAgain}
+	case isText && !filled && (short && (ragged || json.Valid(text)) || startsJSON(text)):
+		return &kind{what: fmt.Sprintf("text that starts %.60q", text), advice: downloadAgain}
 	}
 	return nil
 }

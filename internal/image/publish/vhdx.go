@@ -1,7 +1,9 @@
 package publish
 
 import (
+	"cmp"
 	"encoding/binary"
+	"fmt"
 	"slices"
 )
 
@@ -12,7 +14,7 @@ const (
 
 	vhdxBlockTable = "\x66\x77\xc2\x2d\x23\xf6\x00\x42\x9d\x64\x11\x5e\x9b\xfd\x4a\x08"
 	vhdxMetadata   = "\x06\xa2\x7c\x8b\x90\x47\x9a\x4b\xb8\xfe\x57\x5f\x05\x0f\x88\x6e"
-	vhdxBlockSize  = "\x37\x67\xa1\xca\x36\xfa\x43\x4d\xb3\xb6\x33\xf0\xaa\x44\xe7\x6b"
+	vhdxParameters = "\x37\x67\xa1\xca\x36\xfa\x43\x4d\xb3\xb6\x33\xf0\xaa\x44\xe7\x6b"
 	vhdxSectorSize = "\x1d\xbf\x41\x81\x6f\xa9\x09\x47\xba\x47\xf2\x33\xa8\xfa\xab\x5f"
 )
 
@@ -21,29 +23,35 @@ const (
 	vhdxUnit      = 1 << 20
 	vhdxStateMask = 7
 	vhdxLastBlank = 3 // The states up to this one read as zeros.
+	vhdxOldBlank  = 5 // So does this one, of version 0.95.
 	vhdxPresent   = 6
 	// After the blocks of each chunk, the table has one entry that only a differencing image uses.
 	vhdxChunkBytes = sectorSize << 23
 )
 
-// mapVHDX maps an image that QEMU has accepted, with a disk of this size. qemu-img gives no offsets for this format.
-// It returns nil for anything unusual, which QEMU then converts or refuses.
-func mapVHDX(file *rawFile, size int64) *mappedDisk {
-	sound, order := true, binary.LittleEndian
+// A vhdxLayout says how a VHDX image keeps its disk.
+type vhdxLayout struct{ block, tableAt, tableBytes, metadataAt, metadataBytes int64 }
+
+// readVHDX fails unless an image has all of its regions, and is of a kind that can be read. QEMU checks its checksums and its log.
+func readVHDX(file *rawFile) (v vhdxLayout, err error) {
+	const entryBytes, hasParent = 32, 2
+	order := binary.LittleEndian
 	read := func(off, length int64) []byte {
-		data := make([]byte, length)
-		sound = sound && file.read(data, off) == nil
+		data, failure := file.table(off, length)
+		err = cmp.Or(err, failure)
+		if err != nil {
+			return make([]byte, length)
+		}
 		return data
 	}
 	// find returns what follows a GUID in its entry of a table.
 	find := func(entries []byte, count uint16, guid string) []byte {
-		const entryBytes = 32
 		for entry := range slices.Chunk(entries[:min(int(count), len(entries)/entryBytes)*entryBytes], entryBytes) {
 			if has(entry, 0, guid) {
 				return entry[len(guid):]
 			}
 		}
-		sound = false
+		err = cmp.Or(err, file.damaged("it lacks a part that every VHDX image has"))
 		return entries
 	}
 	regions := read(vhdxRegionsAt, vhdxTableBytes)
@@ -51,29 +59,53 @@ func mapVHDX(file *rawFile, size int64) *mappedDisk {
 		entry := find(regions[16:], order.Uint16(regions[8:]), guid)
 		return int64(order.Uint64(entry)), int64(order.Uint32(entry[8:]))
 	}
-	metadataAt, _ := region(vhdxMetadata)
-	metadata := read(metadataAt, vhdxTableBytes)
-	item := func(guid string) int64 {
+	v.tableAt, v.tableBytes = region(vhdxBlockTable)
+	v.metadataAt, v.metadataBytes = region(vhdxMetadata)
+	metadata := read(v.metadataAt, vhdxTableBytes)
+	item := func(guid string, at int64) int64 {
 		entry := find(metadata[32:], order.Uint16(metadata[10:]), guid)
-		return int64(order.Uint32(read(metadataAt+int64(order.Uint32(entry)), 4)))
+		return int64(order.Uint32(read(v.metadataAt+int64(order.Uint32(entry))+at, 4)))
 	}
-	block, sector := item(vhdxBlockSize), item(vhdxSectorSize)
-	tableAt, tableBytes := region(vhdxBlockTable)
-	entryAt := func(off int64) int64 { return 8 * (off/block + off/vhdxChunkBytes) }
-	if !sound || sector != sectorSize || block < vhdxUnit || entryAt(size-1)+8 > tableBytes {
-		return nil
+	v.block = item(vhdxParameters, 0)
+	flags, sector := item(vhdxParameters, 4), item(vhdxSectorSize, 0)
+	switch {
+	case err != nil:
+	case flags&hasParent != 0:
+		err = differencing(file, "VHDX")
+	case sector == 4096:
+		err = fmt.Errorf("%s is a VHDX image with sectors of 4 KiB, and guests get sectors of 512 bytes; make the disk with those", file.name)
+	case sector != sectorSize || v.block < vhdxUnit:
+		err = file.damaged("its metadata is invalid")
 	}
-	table, mapped := read(tableAt, entryAt(size-1)+8), &mappedDisk{file: file, size: size}
-	for off := int64(0); off < size; off += block {
-		switch entry := order.Uint64(table[entryAt(off):]); {
-		case entry&vhdxStateMask == vhdxPresent:
-			mapped.runs = append(mapped.runs, mappedRun{off, min(size, off+block), int64(entry &^ (vhdxUnit - 1))})
-		case entry&vhdxStateMask > vhdxLastBlank:
-			return nil
+	return v, err
+}
+
+// mapVHDX maps an image that QEMU has accepted, with a disk of this size. qemu-img gives no offsets for this format.
+func mapVHDX(file *rawFile, size int64) (*mappedDisk, error) {
+	v, err := readVHDX(file)
+	if err != nil {
+		return nil, err
+	}
+	entryAt := func(off int64) int64 { return 8 * (off/v.block + off/vhdxChunkBytes) }
+	if entryAt(size-1)+8 > v.tableBytes {
+		return nil, file.damaged("its table does not cover its disk")
+	}
+	table, err := file.table(v.tableAt, entryAt(size-1)+8)
+	if err != nil {
+		return nil, err
+	}
+	mapped := &mappedDisk{file: file, size: size}
+	for off := int64(0); off < size; off += v.block {
+		entry := binary.LittleEndian.Uint64(table[entryAt(off):])
+		state, run := entry&vhdxStateMask, mappedRun{off, min(size, off+v.block), int64(entry &^ (vhdxUnit - 1))}
+		overlaps := func(at, length int64) bool { return run.inFile < at+length && at < run.inFile+run.length() }
+		switch {
+		case state <= vhdxLastBlank || state == vhdxOldBlank:
+		case state != vhdxPresent || overlaps(0, vhdxUnit) || overlaps(v.tableAt, v.tableBytes) || overlaps(v.metadataAt, v.metadataBytes):
+			return nil, file.damaged("its table has an invalid entry")
+		default:
+			mapped.runs = append(mapped.runs, run)
 		}
 	}
-	if !sound {
-		return nil
-	}
-	return mapped
+	return mapped, mapped.check()
 }

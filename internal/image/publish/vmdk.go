@@ -3,7 +3,6 @@ package publish
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"strconv"
 	"strings"
@@ -20,7 +19,8 @@ const (
 
 var (
 	vmdkExtentLine = lazy.Regexp(`(?m)^\s*(?:RW|RDONLY|NOACCESS)\s.*`)
-	vmdkExtent     = lazy.Regexp(`^\s*\w+\s+(\d{1,15})\s+(FLAT|VMFS|SPARSE)\s+"([^"]+)"(?:\s+(\d{1,15}))?\s*$`)
+	vmdkExtent     = lazy.Regexp(`^\s*(?:RW|RDONLY)\s+(\d{1,15})\s+(FLAT|VMFS|SPARSE)\s+"([^"]+)"(?:\s+(\d{1,15}))?\s*$`)
+	vmdkEncryption = lazy.Regexp(`(?im)^\s*(?:(?:encryption[\w.]*|keyID)\s*=[ "]*[^\s"]|ddb\.iofilters\s*=.*crypt)`)
 )
 
 func isVMDKDescriptor(head []byte) bool {
@@ -37,7 +37,7 @@ func vmdkDescriptor(data []byte) vmdkText {
 
 func (t vmdkText) field(name string) string {
 	for line := range strings.Lines(string(t)) {
-		if key, value, _ := strings.Cut(line, "="); strings.TrimSpace(key) == name {
+		if key, value, _ := strings.Cut(line, "="); strings.EqualFold(strings.TrimSpace(key), name) {
 			return strings.Trim(value, " \t\r\n\"")
 		}
 	}
@@ -53,25 +53,65 @@ func (t vmdkText) contentID(name string) string {
 	return fmt.Sprintf("%08x", id)
 }
 
+// parentUUID is how VirtualBox names a parent. It is empty if there is none.
+func (t vmdkText) parentUUID() string {
+	if id := t.field("ddb.uuid.parent"); strings.Trim(id, "0- {}") != "" {
+		return id
+	}
+	return ""
+}
+
+// parent returns the name of the file to which the image holds changes, or "" if it holds a whole disk.
+func (t vmdkText) parent(l *layer) (string, error) {
+	name, id := t.field("parentFileNameHint"), t.field("parentCID")
+	switch {
+	case name != "":
+	case t.parentUUID() != "":
+		return "", fmt.Errorf("%s is a VirtualBox snapshot or linked clone, which holds only changes to a parent; merge them with `VBoxManage clonemedium`", l.name)
+	case id != "" && !strings.EqualFold(id, noParent):
+		return "", fmt.Errorf("%s holds only changes to a parent, which it does not name", l.name)
+	}
+	return name, nil
+}
+
+// sectors adds up the extents.
+func (t vmdkText) sectors() (total float64) {
+	for _, line := range vmdkExtentLine().FindAllString(string(t), -1) {
+		var access string
+		var sectors float64
+		_, _ = fmt.Sscan(line, &access, &sectors) // An extent that states no length adds none.
+		total += sectors
+	}
+	return total
+}
+
 // A vmdkPart is an extent that qemu-img has been passed.
 type vmdkPart struct {
 	sectors, offset int64
 	sparse          bool
 	path            string
+	footerEnd       int64 // the file's length, if it has a footer
 }
 
 // describeVMDK gives QEMU a descriptor that is written here, so that no name in the image's own reaches it.
 func (c *conversion) describeVMDK(ctx context.Context, l *layer) (blockNode, error) {
-	text, parts, err := c.openVMDKParts(ctx, l)
+	text, err := readVMDKDescriptor(l)
+	if err != nil {
+		return nil, err
+	} else if vmdkEncryption().MatchString(string(text)) {
+		return nil, fmt.Errorf("%s is an encrypted VMDK image; %s", l.name, decrypt)
+	}
+	parentName, err := text.parent(l)
+	if err != nil {
+		return nil, err
+	}
+	parts, err := c.openVMDKParts(ctx, l, text)
 	if err != nil {
 		return nil, err
 	}
 	image, err := c.writeDescriptor(l, text, parts)
-	parentName := text.field("parentFileNameHint")
-	if err != nil || parentName == "" && text.contentID("parentCID") == noParent {
+	if err != nil || parentName == "" {
 		return image, err
-	} else if parentName == "" {
-		return nil, fmt.Errorf("%s holds only changes to a parent, which it does not name", l.name)
 	}
 	parent, err := c.in.follow(ctx, l, "backing file", parentName)
 	if err != nil {
@@ -80,33 +120,49 @@ func (c *conversion) describeVMDK(ctx context.Context, l *layer) (blockNode, err
 	if _, err := parent.choose(VMDK, false); err != nil {
 		return nil, err
 	}
+	parentText, err := readVMDKDescriptor(parent)
+	if err != nil {
+		return nil, err
+	} else if want := text.parentUUID(); want != "" && !strings.EqualFold(want, parentText.field("ddb.uuid.image")) {
+		return nil, fmt.Errorf("%s holds changes to another disk than %s", l.name, parent.name)
+	}
 	image["backing"], err = c.describeVMDK(ctx, parent)
 	return image, err
 }
 
-func (c *conversion) openVMDKParts(ctx context.Context, l *layer) (vmdkText, []vmdkPart, error) {
-	if has(l.head, 0, vmdkMagic) {
-		text := vmdkDescriptor(l.head[min(len(l.head), sectorSize):])
-		if text.field("createType") == "" {
-			return "", nil, fmt.Errorf("%s is truncated, or is only one extent of a VMDK image; publish that image's descriptor with --follow-backing", l.name)
-		}
-		part, err := c.passSparseExtent(ctx, l)
-		return text, []vmdkPart{part}, err
+func readVMDKDescriptor(l *layer) (vmdkText, error) {
+	if !has(l.head, 0, vmdkMagic) {
+		return vmdkDescriptor(l.head), nil
 	}
-	text := vmdkDescriptor(l.head)
+	extent, err := readSparseExtent(l)
+	if err != nil {
+		return "", err
+	}
+	text, err := extent.descriptor()
+	if err == nil && !vmdkEncryption().MatchString(string(text)) && (text.field("createType") == "" || text.sectors() > float64(extent.Sectors)) {
+		err = fmt.Errorf("%s is damaged, or is only one extent of a VMDK image; publish that image's descriptor with --follow-backing", l.name)
+	}
+	return text, err
+}
+
+func (c *conversion) openVMDKParts(ctx context.Context, l *layer, text vmdkText) ([]vmdkPart, error) {
+	if has(l.head, 0, vmdkMagic) {
+		part, err := c.passSparseExtent(ctx, l)
+		return []vmdkPart{part}, err
+	}
 	lines := vmdkExtentLine().FindAllString(string(text), -1)
 	if len(lines) == 0 || len(text) == headBytes {
-		return "", nil, fmt.Errorf("%s is a VMDK descriptor with no extents, or with too many; %s", l.name, convert)
+		return nil, fmt.Errorf("%s is a VMDK descriptor with no extents, or with too many; %s", l.name, convert)
 	}
 	parts := make([]vmdkPart, len(lines))
 	for i, line := range lines {
 		var err error
 		parts[i], err = c.followExtent(ctx, l, line)
 		if err != nil {
-			return "", nil, err
+			return nil, err
 		}
 	}
-	return text, parts, nil
+	return parts, nil
 }
 
 func (c *conversion) followExtent(ctx context.Context, descriptor *layer, line string) (part vmdkPart, err error) {
@@ -128,20 +184,24 @@ func (c *conversion) followExtent(ctx context.Context, descriptor *layer, line s
 	}
 	part.sectors = sectors
 	part.offset, _ = strconv.ParseInt(fields[4], 10, 64) // It is zero if it is left out.
-	if end := (part.offset + part.sectors) * sectorSize; end > extent.file.size {
-		return part, fmt.Errorf("%s is truncated: it ends before offset %d; %s", extent.name, end, downloadAgain)
+	if err := extent.file.reaches((part.offset + part.sectors) * sectorSize); err != nil {
+		return part, err
 	}
 	part.path, err = c.passLayer(ctx, extent)
 	return part, err
 }
 
 func (c *conversion) passSparseExtent(ctx context.Context, l *layer) (part vmdkPart, err error) {
-	if has(l.head, 0, vmdkMagic) && len(l.head) >= sectorSize {
-		part = vmdkPart{sectors: int64(binary.LittleEndian.Uint64(l.head[12:])), sparse: true}
+	extent, err := readSparseExtent(l)
+	if err == nil {
+		err = extent.check(ctx)
 	}
-	// QEMU takes an extent of no sectors for a wrapper around a descriptor, and opens the files which that names.
-	if part.sectors <= 0 {
-		return part, fmt.Errorf("%s is not a sparse VMDK extent with data of its own", l.name)
+	if err != nil {
+		return part, err
+	}
+	part = vmdkPart{sectors: int64(extent.Sectors), sparse: true}
+	if extent.hasFooter {
+		part.footerEnd = l.file.size
 	}
 	part.path, err = c.passLayer(ctx, l)
 	if err != nil {
@@ -158,6 +218,9 @@ func (c *conversion) writeDescriptor(l *layer, original vmdkText, parts []vmdkPa
 	text := fmt.Appendf(nil, "# Disk DescriptorFile\nversion=1\nCID=%s\nparentCID=%s\ncreateType=\"twoGbMaxExtentSparse\"\n",
 		original.contentID("CID"), original.contentID("parentCID"))
 	for _, part := range parts {
+		if part.footerEnd != 0 && len(parts) > 1 {
+			return nil, fmt.Errorf("%s is a stream-optimized VMDK image of several extents, which cannot be read here; %s", l.name, exportRaw)
+		}
 		if part.sparse {
 			text = fmt.Appendf(text, "RW %d SPARSE %q\n", part.sectors, part.path)
 		} else {
@@ -167,6 +230,9 @@ func (c *conversion) writeDescriptor(l *layer, original vmdkText, parts []vmdkPa
 	file, err := c.in.scratchFile()
 	if err == nil {
 		_, err = file.Write(text)
+	}
+	if err == nil && parts[0].footerEnd != 0 { // QEMU seeks an extent's footer by the length of the descriptor's file.
+		err = file.Truncate(parts[0].footerEnd)
 	}
 	if err != nil {
 		return nil, scratchError(l.name, err)
