@@ -193,6 +193,7 @@ Entries name releases by commit or by order:
 | [reading-images](reading-images.md) | Swarmboot reads qcow2 itself, and refuses input that is ambiguous, in use or unproven. | Yes. |
 | [sources](sources.md) | `publish` unpacks files and pulls container disks, and `xz` is an outside program. | Yes. [judging-sources](judging-sources.md) changed the rules for bombs and ambiguous files. |
 | [proving-sources](proving-sources.md) | Bytes get a name only by a checksum, the kernel's guarantee, or two readings that agree. | Yes. |
+| [checking-foreign-formats](checking-foreign-formats.md) | The publisher checks other hypervisors' tables before QEMU reads them. | Yes. |
 | [judging-sources](judging-sources.md) | Every layer of a source is judged alike, and only `--force-raw` ignores a header. | Yes. |
 | [source-times](source-times.md) | Each kind of source is timed beside its floor, and uncompressed VMDK, VHD, VHDX and VDI images are read in place. | Yes. |
 | [export](export.md) | A reader asks the origins directly at the lowest urgency, and writes raw or qcow2 itself. | Yes. |
