@@ -75,6 +75,7 @@ type trial struct {
 	jobs     [actors]job
 	ids      [actors]string
 	client   *nbd.Client
+	slot     int            // the disk that the client connected to
 	possible map[model]bool // a race may leave several that look alike
 	story    []string
 }
@@ -215,12 +216,12 @@ func (r *trial) event(actor int) move {
 	case seen.client:
 		return event("hang up", func() {
 			r.dropClient()
-			r.visit(one, func(*nbd.Client) error { return nil }) // a client that a restart cut off must come back to say so
+			r.visit(disk.All()[r.slot], func(*nbd.Client) error { return nil }) // a client that a restart cut off must come back to its disk to say so
 		}, func(m *model) { m.disk.client = false })
 	case kind < 6 || seen.phase == kept:
 		return event("connect", func() {
 			r.dropClient()
-			r.client = must.Get(nbd.Dial(r.farm.Context(), one.URI))
+			r.client, r.slot = must.Get(nbd.Dial(r.farm.Context(), one.URI)), slot
 		}, func(m *model) { m.disk.client, m.disk.used = true, true })
 	default:
 		content := byte(1 + r.random.IntN(255))
