@@ -50,6 +50,18 @@ type emptyOrigin struct{}
 func (emptyOrigin) View(originapi.WatchQuery) dashboard.View { return dashboard.View{} }
 func (emptyOrigin) Ready() error                             { return nil }
 
+type witness struct{ emptyOrigin }
+
+func (witness) View(originapi.WatchQuery) dashboard.View {
+	return dashboard.View{Health: dashboard.Health{IsWitness: true}}
+}
+
+func TestAWitnessCountsNoHosts(t *testing.T) {
+	if served := get(Origin(witness{}, ""), "/metrics").Body.String(); strings.Contains(served, "farm_hosts") || !strings.Contains(served, "origin_problems") {
+		t.Error(served)
+	}
+}
+
 // promtool tests the rules against made-up series, so it cannot tell that a metric has been renamed.
 func TestTheAlertRulesUseMetricsThatExist(t *testing.T) {
 	node := Node(func(context.Context) (nodeapi.Status, error) { return nodeapi.Status{}, nil })

@@ -39,6 +39,9 @@ func originMetrics(m *metrics, v dashboard.View) {
 	m.gauge("origin_store_bytes", "Space that the store's pieces take.", v.Health.StoreBytes)
 	m.gauge("origin_lacking_images", "Images that the origin has yet to copy from another.", v.Health.Lacking)
 	m.gauge("origin_copy_lag_seconds", "The age of the oldest image that it has yet to copy.", v.Health.CopyLag.Seconds())
+	if v.Health.IsWitness { // its zeros would win every minimum over the members
+		return
+	}
 	m.traffic("farm", v.Total.FromPeers, v.Total.FromOrigins, v.Total.Reads, v.Total.FailedWrites)
 	m.inProgress("farm", v.Counts.Waiting, v.Counts.WaitingFor)
 	c := v.Counts

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -32,6 +33,8 @@ type condition struct {
 	unreadable    health.Lately            // a piece
 	dueKeys       atomic.Pointer[[]string] // the hosts'
 	others        atomic.Pointer[memberReports]
+	asking        sync.Map     // since when each member has owed an answer, by address
+	works         atomic.Value // a dashboard.Service
 }
 
 // startWatching needs the watcher.
@@ -44,6 +47,7 @@ func (o *Origin) startWatching(dir string) {
 	o.tasks.Go(func() { disk.Run(o.ctx) })
 	o.tasks.Go(func() { o.watcher.Run(o.ctx) })
 	o.tasks.Go(func() { o.every(askPeriod, "ask the other origins", o.askOthers) })
+	o.tasks.Go(func() { o.every(askPeriod, "try the log", o.tryLog) })
 }
 
 // tryStore measures the store, lists the images, and reads a piece of the newest.
@@ -62,45 +66,6 @@ func (o *Origin) tryStore() error {
 	if err != nil {
 		return fmt.Errorf("the store cannot be read: %w", err)
 	}
-	return nil
-}
-
-// askAfter describes another member.
-func (o *Origin) askAfter(addr string) dashboard.Origin {
-	views, err := originapi.Watch[dashboard.View](o.ctx, o.peers.control(addr), originapi.WatchQuery{Brief: true})
-	if err != nil {
-		return dashboard.Origin{Addr: addr, Health: dashboard.Health{Problems: []string{err.Error()}}}
-	}
-	return views[addr].Origin(addr)
-}
-
-// memberReports is what the other members have last said of themselves.
-type memberReports struct {
-	origins           []dashboard.Origin
-	problems, dueKeys []string // the witnesses', and those of its links
-}
-
-func (o *Origin) askOthers() error {
-	addrs, origins := o.otherMembers(), o.otherOrigins()
-	members, _ := originapi.AtOnce(addrs, func(addr string) (dashboard.Origin, error) { return o.askAfter(addr), nil })
-	var heard memberReports
-	for _, addr := range addrs {
-		if member := members[addr]; slices.Contains(origins, addr) {
-			heard.origins = append(heard.origins, member)
-			if !member.Up && o.othersReach(addr) {
-				heard.problems = append(heard.problems, cutFrom(addr).Error())
-			}
-		} else if !o.witness { // or two would repeat each other
-			if mismatch := member.Key.Mismatch(o.peers.ring.Trust()); member.Up && mismatch != "" {
-				member.Problems = append(member.Problems, mismatch)
-			}
-			if len(member.Problems) > 0 {
-				heard.problems = append(heard.problems, fmt.Sprintf("witness %s: %s", addr, member.Problems[0]))
-			}
-			heard.dueKeys = append(heard.dueKeys, member.DueKeys...)
-		}
-	}
-	o.condition.others.Store(&heard)
 	return nil
 }
 
@@ -136,9 +101,6 @@ func (o *Origin) checkFellows(ctx context.Context) error {
 	return err
 }
 
-// Others describes the other origins, as of a moment ago.
-func (o *Origin) Others() []dashboard.Origin { return o.condition.others.Load().origins }
-
 // Images lists the images that are not removed, oldest first.
 func (o *Origin) Images() []catalog.Listing {
 	if o.witness {
@@ -153,11 +115,18 @@ func (o *Origin) Health() dashboard.Health {
 	h := dashboard.Health{Key: o.peers.ring.Trust(), FreeBytes: free, StoreBytes: o.condition.storeBytes.Load(), Lacking: int(o.condition.lackingSpared.Load())}
 	for _, err := range []error{problem, o.condition.unreadable.Err(), o.condition.wrongKey.Err(), o.estranged(),
 		o.farm.Status().Problem, o.catalog.CheckHistory(), o.lostLogProblem(), o.peers.ring.Problem(), o.keyBook.problem(), o.farm.alone.outdated.Err()} {
-		if err != nil {
+		if err != nil && !slices.Contains(h.Problems, err.Error()) {
 			h.Problems = append(h.Problems, err.Error())
 		}
 	}
-	h.Problems = append(h.Problems, o.condition.others.Load().problems...)
+	heard := o.condition.others.Load()
+	h.Problems = append(h.Problems, heard.problems...)
+	h.Self, h.IsWitness = o.farm.Status().Self, o.witness
+	h.Works, _ = o.condition.works.Load().(dashboard.Service)
+	for _, witness := range heard.witnesses {
+		witness.Up = witness.Up && !o.overdue(witness.Addr)
+		h.Witnesses = append(h.Witnesses, witness)
+	}
 	h.DueKeys = o.dueKeys()
 	o.scrubbed.describe(&h)
 	return h
@@ -173,12 +142,34 @@ func (o *Origin) giveView(_ *http.Request, query originapi.WatchQuery) (dashboar
 // Ready fails if the disk is unusable, if tags are refused, or if every host that calls has another farm's key.
 func (o *Origin) Ready() error {
 	_, problem := o.condition.disk.State()
-	shown := o.farm.shown.Load()
-	ctx, cancel := context.WithTimeout(o.ctx, tagTimeout)
-	defer cancel()
-	problem = errors.Join(problem, o.estranged(), cmp.Or(o.farm.Read(ctx, func([]byte) bool { return false }), o.checkHistory(shown)))
+	problem = errors.Join(problem, o.tryRead(touchesNothing))
 	if err := o.condition.wrongKey.Err(); err != nil && o.visits.count() == 0 {
 		return errors.Join(problem, err)
 	}
 	return problem
+}
+
+func touchesNothing([]byte) bool { return false }
+
+// tryRead reads the log as a lookup does. If touches is nil, a majority must confirm.
+func (o *Origin) tryRead(touches func([]byte) bool) error {
+	shown := o.farm.shown.Load()
+	ctx, cancel := context.WithTimeout(o.ctx, tagTimeout)
+	defer cancel()
+	return errors.Join(o.estranged(), cmp.Or(o.farm.Read(ctx, touches), o.checkHistory(shown)))
+}
+
+// tryLog finds out whether tags and changes work, and writes nothing.
+func (o *Origin) tryLog() error {
+	var works dashboard.Service
+	switch {
+	case o.tryRead(touchesNothing) != nil:
+		works = dashboard.Names
+	case errors.Is(o.farm.Status().Problem, council.ErrNoMajority) || o.tryRead(nil) != nil:
+		works = dashboard.Tags
+	case o.farm.Status().Problem == nil: // any other problem may stop changes or not, and is shown itself
+		works = dashboard.Changes
+	}
+	o.condition.works.Store(works)
+	return nil
 }

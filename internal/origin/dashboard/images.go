@@ -54,6 +54,9 @@ func (h *Health) shelve(listings []catalog.Listing) {
 			h.Images = append(h.Images, image.Name)
 		} else {
 			h.Lacking, h.CopyLag = h.Lacking+1, max(h.CopyLag, time.Since(image.Published))
+			if image.Stage == catalog.Bootable {
+				h.Unfinished++
+			}
 		}
 	}
 }

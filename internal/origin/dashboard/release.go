@@ -12,7 +12,7 @@ const releaseGap = 2 * time.Minute
 
 // WholeWait runs from the start of an image's publish to the end of the last of some boots.
 type WholeWait struct {
-	Wait time.Duration `json:"wait_ns"` // a lower bound while any guest is booting
+	Wait time.Duration `json:"wait_ns"` // a lower bound if any boot was not seen to finish
 	Last string        `json:"last"`    // the VM whose boot ended last
 	Tally
 }
@@ -24,6 +24,7 @@ type Release struct {
 	Publishing time.Duration `json:"publish_ns"`
 	Idle       time.Duration `json:"idle_ns"`
 	Sites      []SiteWait    `json:"sites,omitempty"` // if any of the hosts names its site
+	Open       bool          `json:"open,omitempty"`  // a guest that starts now still counts
 }
 
 // SiteWait is one site's part of a Release.
@@ -40,6 +41,7 @@ func releaseOf(published time.Time, publishing time.Duration, vms []*VM) *Releas
 	}
 	first, start := runs[0], published.Add(-publishing)
 	release := &Release{WholeWait: waitSince(start, first.vms), Publishing: publishing, Idle: max(0, first.began.Sub(published))}
+	release.Open = time.Since(start.Add(release.Wait)) < releaseGap
 	bySite := map[string][]*VM{}
 	for _, vm := range first.vms {
 		bySite[vm.Site] = append(bySite[vm.Site], vm)
@@ -67,7 +69,7 @@ func waitSince(start time.Time, vms []*VM) WholeWait {
 }
 
 // Length spells the wait.
-func (w WholeWait) Length() string { return atLeast(w.Booting > 0, Span(w.Wait)) }
+func (w WholeWait) Length() string { return atLeast(w.Booting+w.CutShort > 0, Span(w.Wait)) }
 
 // Parts spells what the wait was made of.
 func (r Release) Parts() string {

@@ -41,6 +41,12 @@ func (f Farm) WriteText(w io.Writer) {
 			fmt.Fprintf(table, "%s\t-\t-\t-\t-\t-\t-\tno answer\n", o.Addr)
 		}
 	}
+	for _, witness := range f.Health.Witnesses {
+		fmt.Fprintf(table, "witness %s: %s\n", plain(witness.Addr), plain(witness.State()))
+	}
+	if works := f.Works(); works != "" {
+		fmt.Fprintln(table, works)
+	}
 	for i, s := range f.Sites {
 		if i == 0 {
 			fmt.Fprintln(table, "\nSITE\tUP\tSLOW\tFAULTY\tMISSING\tVMS\tBOOTING\tFROM PEERS\tFROM ORIGINS")
@@ -81,6 +87,9 @@ func (image Image) writeText(w io.Writer, hosts int) {
 	fmt.Fprintln(w)
 	if release := image.Release; release != nil {
 		fmt.Fprintf(w, "  whole wait %s: %s\n", release.Length(), release.Parts())
+		if release.Open {
+			fmt.Fprintln(w, "    so far: a guest that starts now still counts")
+		}
 		for _, site := range release.Sites {
 			fmt.Fprintf(w, "    at site %s %s: %s; median %s\n", plain(cmp.Or(site.Site, "-")), site.Length(), site.progress(), Span(site.MedianBoot))
 		}
@@ -119,20 +128,6 @@ func (t Tally) progress() string {
 }
 
 func hostLabel(name, addr string) string { return plain(strings.TrimSpace(name + " " + addr)) }
-
-// State says what is wrong with an origin, or else how far it has got with copying.
-func (o Origin) State() string {
-	switch {
-	case !o.Up:
-		return strings.Join(append([]string{"no answer"}, o.Problems...), ": ")
-	case len(o.Problems) > 0:
-		return strings.Join(o.Problems, "; ")
-	case o.Lacking > 0:
-		return fmt.Sprintf("copying %s, %v behind", english.Plural(o.Lacking, "image", ""), o.CopyLag.Round(time.Second))
-	default:
-		return "ok"
-	}
-}
 
 // WriteText says where a VM's waiting went.
 func (vm VM) WriteText(w io.Writer) {

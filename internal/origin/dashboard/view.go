@@ -127,6 +127,12 @@ type Health struct {
 	Lacking    int           `json:"lacking"`          // images that it has yet to copy
 	CopyLag    time.Duration `json:"copy_lag_ns"`      // the age of the oldest of those
 
+	Unfinished int       `json:"unfinished,omitempty"` // those of the lacking images whose upload has not ended
+	Self       string    `json:"self,omitempty"`       // its address among the members
+	Works      Service   `json:"works,omitempty"`
+	IsWitness  bool      `json:"is_witness,omitempty"` // so it knows nothing of hosts and images
+	Witnesses  []Witness `json:"witnesses,omitempty"`
+
 	UncheckedBytes int64 `json:"unchecked_bytes"` // of the store, that the scrub is due to read
 	MendedPieces   int64 `json:"mended_pieces"`   // that the scrub has repaired since the origin started
 }
