@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// slowWeight bounds a guest's goroutines to one for so many bytes of its part. A whole part is eight of QEMU's default queues, all full.
+	// slowWeight bounds a guest's goroutines to one for so many bytes of its part.
 	slowWeight = 4 << 10
 	// smallRead is cheaper to answer than to hand to another core, and too short to be worth an interrupt of its own.
 	smallRead = 16 << 10
@@ -96,7 +96,7 @@ func (c *connection) locked(step func() error) {
 
 // hasPlace reports whether another slow request may start. If not, the rest stay in the guest's memory until one has finished. It needs the lock.
 func (c *connection) hasPlace() bool {
-	c.crowded = c.slow >= c.session.Part()/slowWeight
+	c.crowded = c.slow >= min(c.session.Part()/slowWeight, device.MaxRequests) // any more would only wait for a buffer
 	return !c.crowded
 }
 

@@ -43,7 +43,7 @@ func (g guest) expectStalled() {
 }
 
 // maxSlow is how many requests a disk's only connection can have in progress.
-const maxSlow = device.OwnBytes / slowWeight
+const maxSlow = device.MaxRequests
 
 func TestBlockedRequestsHoldUpNoQueue(t *testing.T) {
 	disk, open := gatedDisk(t)

@@ -3,6 +3,7 @@
 //
 // Each origin has at most one link. A link is down, then up from the origin's greeting, and down again when it breaks
 // or stalls; its open requests then go to the other origins, and it is dialled anew.
+// Long before that, a piece that only silent origins owe is also asked of a prompt one.
 package direct
 
 import (
@@ -34,6 +35,8 @@ const (
 	defaultTimeout = 5 * time.Minute
 	// refusalLasts is how soon the origins that lacked a piece are asked again, while the others are away.
 	refusalLasts = 250 * time.Millisecond
+	// hedgeAfter parts a silent origin from a prompt one.
+	hedgeAfter = 400 * time.Millisecond
 )
 
 // Config says whom to ask.
@@ -125,17 +128,24 @@ func (s *Source) fetch(ref piece.Ref, urgency piece.Urgency) ([]byte, error) {
 	s.locked(func() { s.wanted.ask(); attempt = s.attempt })
 	defer s.locked(s.wanted.answer)
 	var lacking []string
+	var owing []*origin
+	answers := make(chan answer, len(s.config.Origins))
 	for len(lacking) < len(s.config.Origins) {
-		asked, answer, changed := s.ask(ref, urgency, lacking)
-		var askAgain <-chan time.Time
-		if asked == nil && len(lacking) > 0 {
+		changed := s.ask(ref, urgency, lacking, &owing, answers)
+		var askAgain, hedge <-chan time.Time
+		if len(owing) > 0 {
+			hedge = time.After(hedgeAfter)
+		} else if len(lacking) > 0 {
 			askAgain = time.After(refusalLasts)
 		}
 		select {
 		case <-askAgain: // An early publisher may have it, and bulk is the lowest urgency for which an origin asks one.
 			lacking, urgency = nil, min(urgency, piece.Bulk)
-		case stored, answered := <-answer:
-			if !answered { // the link went down
+		case <-hedge:
+		case got := <-answers:
+			asked, stored := got.from, got.stored
+			owing = slices.DeleteFunc(owing, func(o *origin) bool { return o == asked })
+			if got.cutOff {
 				continue
 			}
 			if stored != nil && piece.Sum(stored) == ref.Name {
@@ -155,19 +165,26 @@ func (s *Source) fetch(ref piece.Ref, urgency piece.Urgency) ([]byte, error) {
 }
 
 // ask sends a request to the origin that owes least, which shares the work out by their speeds.
-// If no link will do, it returns only a channel that is closed when that may have changed.
-func (s *Source) ask(ref piece.Ref, urgency piece.Urgency, lacking []string) (best *origin, answer <-chan []byte, changed <-chan struct{}) {
+// While some owe the piece, it asks only a prompt one, and only if all of those are silent. It adds the origin to owing,
+// and returns a channel that is closed when another link has come up.
+func (s *Source) ask(ref piece.Ref, urgency piece.Urgency, lacking []string, owing *[]*origin, answers chan<- answer) (changed <-chan struct{}) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if slices.ContainsFunc(*owing, func(o *origin) bool { return !o.silent() }) {
+		return s.changed
+	}
+	var best *origin
 	for addr, o := range s.links {
-		if !slices.Contains(lacking, addr) && (best == nil || o.owed.open < best.owed.open) {
+		asked := slices.Contains(lacking, addr) || slices.ContainsFunc(*owing, func(o *origin) bool { return o.addr == addr })
+		if !asked && (len(*owing) == 0 || o.prompt()) && (best == nil || o.before(best)) {
 			best = o
 		}
 	}
-	if best == nil {
-		return nil, nil, s.changed
+	if best != nil {
+		best.ask(ref, urgency, answers)
+		*owing = append(*owing, best)
 	}
-	return best, best.ask(ref, urgency), nil
+	return s.changed
 }
 
 func (s *Source) watch() {

@@ -47,8 +47,13 @@ func (s *Scheduler) reportedQueue() time.Duration {
 }
 
 // queueAt is how long a guest's piece may now wait at an origin. One that has long been silent is not taken to be busy for that long.
+// Relays ask their own site's origins while any works, so their waits then say nothing of another site's.
 func (s *Scheduler) queueAt(p *peer) time.Duration {
-	return max(min(s.lag(p)-p.path.Shortest(), readHedgeDelay), p.queue.current(s.now), s.reported, s.ownLink.queue)
+	reported := s.reported
+	if p.far && slices.ContainsFunc(s.peers.origins, func(o *peer) bool { return !o.far && s.trusted(o) }) {
+		reported = 0
+	}
+	return max(min(s.lag(p)-p.path.Shortest(), readHedgeDelay), p.queue.current(s.now), reported, s.ownLink.queue)
 }
 
 // shortestQueue is that of the least busy origin but one.
