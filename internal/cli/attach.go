@@ -103,6 +103,10 @@ func (f *diskFlags) send(e *env, a nodeapi.Attach, unlimited bool) (nodeapi.Disk
 		return f.ask(e.ctx, a, unlimited)
 	}
 	deadline := time.Now().Add(f.Wait)
+	if f.Wait > 0 {
+		log := e.log.With("image", a.Image, "at_most", f.Wait)
+		defer time.AfterFunc(time.Second, func() { log.Info("waiting for the image") }).Stop()
+	}
 	return overRestart(e.ctx, e, deadline, func() (nodeapi.Disk, error) {
 		if f.Wait > 0 { // it stays above zero, since an attach that does not wait exits 1 for a missing image
 			a.WaitSeconds = max(time.Until(deadline), time.Millisecond).Seconds()

@@ -42,6 +42,9 @@ func (e *expiry) UnmarshalText(text []byte) error {
 		return fmt.Errorf("%s has passed", text)
 	}
 	e.at = at.UTC().Round(time.Second)
+	if e.at.Year() > 9999 {
+		return fmt.Errorf("%s is past the year 9999 in UTC: leave --expires out for a key that never expires", text)
+	}
 	return nil
 }
 

@@ -59,7 +59,9 @@ type Upload struct {
 // Start waits for any gc to end. Until the upload is closed, gc spares its pieces.
 func Start(ctx context.Context, client *originapi.Client, options Options) (*Upload, error) {
 	q, m, err := client.Meet(ctx, options.Least) // before the long work
-	if err != nil {
+	if errors.Is(err, originapi.ErrSilent) && options.Least == 0 && len(client.Origins()) > 1 {
+		return nil, fmt.Errorf("every origin must take the image, unless you give --min-origins: %w", err)
+	} else if err != nil {
 		return nil, err
 	}
 	// Relaying needs every origin, so it is only for a command that needs them anyway.

@@ -21,4 +21,4 @@ A name that no answering origin has heard cannot count. That takes a host which 
 
 ## Test
 
-`test/known/fixed/x90-shared-host-name-drains-one.sh`.
+`test/known/fixed/x90-shared-host-name-drains-one.sh`. `test/known/x90-*.sh` shows the case that remains, and is expected to fail.

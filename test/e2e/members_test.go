@@ -244,7 +244,7 @@ func TestAWitnessIsReadyOnlyWithAMajority(t *testing.T) {
 	must.Pass(t, f.Witnesses.Kill())
 	f.until("farm to name the witness", func() (any, bool) {
 		out, _ := f.farm()
-		return out, strings.Contains(out, "witness "+witness.Addr)
+		return out, strings.Contains(out, "witness "+witness.Addr+": no answer")
 	})
 }
 

@@ -131,7 +131,7 @@ func (w *Watcher) updateVMs(h *host, report originapi.Report, at time.Time) (bus
 			gone[key] = vm
 		}
 		if vm != nil {
-			backdate(&vm.EndedAt, at, report.Age(last.Withdrawn))
+			vm = w.backdateEnd(vm, at, report.Age(last.Withdrawn))
 		}
 		h.detached[key] = vm
 	}
@@ -142,6 +142,21 @@ func (w *Watcher) updateVMs(h *host, report originapi.Report, at time.Time) (bus
 	}
 	w.end(gone)
 	return busy
+}
+
+// backdateEnd replaces a VM that is among the ended, since views read those without the lock.
+func (w *Watcher) backdateEnd(vm *VM, at time.Time, age time.Duration) *VM {
+	end := vm.EndedAt
+	backdate(&end, at, age)
+	if end.Equal(vm.EndedAt) {
+		return vm
+	}
+	if i := slices.Index(w.ended, vm); i >= 0 {
+		vm = new(*vm)
+		w.ended[i] = vm
+	}
+	vm.EndedAt = end
+	return vm
 }
 
 // wentEarlier reports whether a detached VM's figures are from an earlier run of its node.

@@ -35,3 +35,16 @@ func TestNoFigureInAReportBreaksTheView(t *testing.T) {
 		})
 	}
 }
+
+func TestASnapshotsEndedVMsDoNotChange(t *testing.T) {
+	watching(t, 1, func(f *fixture) {
+		left := []originapi.VM{{Name: "job", Attached: time.Now(), Withdrawn: time.Now()}}
+		late := originapi.Report{Dated: time.Now(), Detached: left}
+		time.Sleep(time.Minute)
+		f.report(0, late)
+		_, vms, _ := f.watcher.snapshot(originapi.WatchQuery{}, f.key)
+		was := vms[0].EndedAt
+		f.report(0, originapi.Report{Dated: time.Now(), Detached: left})
+		f.expect("its end", vms[0].EndedAt, was)
+	})
+}

@@ -187,6 +187,9 @@ func (c *Client) unreachable(origin string, err error) error {
 	if strings.Contains(err.Error(), noControl) {
 		return fmt.Errorf("%s is not an origin: it may be a host (%w)", origin, err)
 	}
+	if strings.Contains(err.Error(), "INTERNAL_ERROR; received from peer") { // net/http does not export its type
+		err = fmt.Errorf("it broke off its answer, as it does when its disk hangs: see `swarmboot farm` (%w)", err)
+	}
 	err = fmt.Errorf("origin %s: %w", origin, c.ring.Explain(err))
 	if errors.Is(err, keys.ErrWrongKey) && !errors.Is(err, keys.ErrPeerKeyEnded) {
 		return err
