@@ -127,12 +127,16 @@ func leadingTo(origins []string, timeout time.Duration) string {
 
 // subnetOf returns this machine's subnet for the first of the addresses that is its own, or "". Most farms route
 // between racks, so a subnet is the best guess at a rack. Where the farm has only one, nothing is lost.
+// A subnet with no room for a second host says nothing of racks. Clouds and container networks give one to every machine.
 func subnetOf(addrs ...string) string {
 	own, _ := net.InterfaceAddrs() // without them there is no guess
 	for _, addr := range addrs {
 		host, _, _ := net.SplitHostPort(addr)
 		for _, address := range own {
 			if network, ok := address.(*net.IPNet); ok && network.IP.Equal(net.ParseIP(host)) {
+				if ones, bits := network.Mask.Size(); bits-ones <= 2 {
+					return ""
+				}
 				return (&net.IPNet{IP: network.IP.Mask(network.Mask), Mask: network.Mask}).String()
 			}
 		}

@@ -21,6 +21,7 @@ type pass struct {
 	share     grid.Share
 	shareRoom int64 // what is left for indexes and shares
 	fillRoom  int64 // what is left for whole images; negative once one has not fitted
+	rackFull  bool  // an image's part for the rack has not fitted, so the earlier images get none either
 	counted   map[uint64]struct{}
 	partial   []Release // those that do not fit
 	batches   *atomic.Int64
@@ -84,10 +85,34 @@ func (p *pass) placeShare(ctx context.Context, r Release) (found survey, wanted 
 		err = getAll(ctx, p.Swarm, wanted, piece.Idle)
 	}
 	if err == nil {
+		// What only the rack's own copy needs gets the room that is left. Otherwise every full host would lack the image's end.
+		var forRack []piece.Ref
+		var rackSize int64
 		err = p.walk(ctx, x, func(ref piece.Ref) error {
-			count(ref, noRoom == nil && p.share.Holds(ref.Name.Key()))
+			key := ref.Name.Key()
+			forRow := p.share.HoldsForRow(key)
+			if !forRow && p.share.Holds(key) {
+				if _, again := p.counted[key]; !again {
+					rackSize += int64(ref.Size)
+				}
+				p.rackFull = p.rackFull || rackSize > p.shareRoom
+				if !p.rackFull {
+					forRack = append(forRack, ref)
+				}
+			}
+			count(ref, noRoom == nil && forRow)
 			return nil
 		})
+		if p.rackFull || rackSize > max(0, p.shareRoom) {
+			p.rackFull, noRoom, forRack, rackSize = true, ErrNoRoom, nil, 0
+		}
+		p.shareRoom -= rackSize
+		for _, ref := range forRack {
+			if !p.Swarm.Has(ref.Name) {
+				found.lackedRest -= int64(ref.Size)
+			}
+			count(ref, true)
+		}
 		found.fits = p.fillRoom >= 0
 	}
 	if err != nil && !errors.Is(err, ErrNoRoom) {

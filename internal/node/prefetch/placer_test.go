@@ -299,3 +299,21 @@ func TestAShareOfAnImageThatWasLetGoIsNotSaidToBePlaced(t *testing.T) {
 		t.Error("its share counts as placed, although nothing will fetch it")
 	}
 }
+
+func TestAHostWithNoRoomForItsRacksCopyKeepsItsShareOfTheRow(t *testing.T) {
+	share := grid.New([]grid.Member{{Addr: "a", Rack: "1"}, {Addr: "b", Rack: "2"}, {Addr: "c", Rack: "3"}}).View("b").Share()
+	for room, want := range map[int64]error{imageCount * 2 / 3: ErrNoRoom, imageCount * 2: nil} {
+		scenario(t, func(f *fixture) {
+			f.config.CacheLimit = 4 * room * storedEach
+			p, rc := f.placer(share)
+			if err := p.Await(f.Context(), rc); !errors.Is(err, want) {
+				f.Errorf("Await: %v", err)
+			}
+			for n, e := range f.entries {
+				if held := f.Has(e.Ref.Name); held != (want == nil || share.HoldsForRow(e.Ref.Name.Key())) {
+					f.Fatalf("with room for %d pieces, piece %d is held: %v", room, n, held)
+				}
+			}
+		})
+	}
+}

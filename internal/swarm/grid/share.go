@@ -62,11 +62,12 @@ func (s Share) StandsIn() bool { return s.away != slotSet{} }
 // ExceedsRoutes reports whether the share may hold keys for which the host is not the first delegate.
 func (s Share) ExceedsRoutes() bool { return s.StandsIn() || s.forRack != slotSet{} }
 
-// Holds reports whether a key is in the share. It goes on beyond the delegates of a route, so that every key is in one share.
-func (s Share) Holds(key uint64) bool {
-	if s.forRack.has(slotOf(key, 0)) {
-		return true
-	}
+// Holds reports whether a key is in the share.
+func (s Share) Holds(key uint64) bool { return s.forRack.has(slotOf(key, 0)) || s.HoldsForRow(key) }
+
+// HoldsForRow leaves out the keys that only the rack's own copy needs. It goes on beyond the delegates of a route,
+// so that every key is in one share.
+func (s Share) HoldsForRow(key uint64) bool {
 	for choice := 0; s.own != (slotSet{}); choice++ {
 		if slot := slotOf(key, choice); !s.away.has(slot) {
 			return s.own.has(slot)
