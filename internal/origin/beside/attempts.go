@@ -88,7 +88,7 @@ func (a *attempts) keepFailed(ctx context.Context) (folder string, _ error) {
 	return a.first, os.Rename(a.work, a.first)
 }
 
-// supersedes reports whether one copy has every change and revocation of another, and every sound piece of that one's images,
+// supersedes reports whether one copy has every change and revocation of another, and every sound piece that it has of either's images,
 // except those that it has freed. It is false in case of doubt.
 func supersedes(ctx context.Context, betterDir, otherDir string) bool {
 	better, other := copyIn(betterDir), copyIn(otherDir)
@@ -113,10 +113,12 @@ func (f Folder) checkHasImagesOf(ctx context.Context, other Folder) error {
 	}
 	defer theirs.Close()
 	records, err := theirs.Records()
+	own, ownErr := ours.Records() // an attempt that was killed has packs, and no records yet
 	proof, proofErr := ours.NewProof()
-	if err := errors.Join(err, proofErr); err != nil {
+	if err := errors.Join(err, ownErr, proofErr); err != nil {
 		return err
 	}
+	records = append(slices.DeleteFunc(own, func(r store.Record) bool { return slices.Contains(records, r) }), records...)
 	s, _ := f.read() // a log that cannot be read has freed nothing
 	s.Shelve(records)
 	freed := s.Plan(nil, nil).Free
