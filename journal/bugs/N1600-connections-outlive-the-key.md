@@ -20,8 +20,8 @@ expires. A revocation that arrives during a handshake now closes that connection
 
 ## Cost
 
-Replacing a key by one of another label makes the daemon reconnect, which took about 15 ms on loopback. A publish that is under way then may
-have to be repeated.
+Replacing a key by one of another label makes the daemon reconnect, which took about 15 ms on loopback. It also ended the publishes under way,
+until [N1765](N1765-new-key-file-ends-publish.md) exempted them.
 
 ## Tried
 

@@ -168,13 +168,20 @@ func (c *Client) Revoke(ctx context.Context, name string, force bool) (Revoked, 
 }
 
 // checkDurable fails unless the members of a survey, which have saved a revocation, are two or the only one.
+// A member that the revocation shuts out does not count, since it may be about to go.
 func (s keySurvey) checkDurable(done Revoked) error {
-	savers := s.union(func(u KeyUse) []string { return []string{u.Self} }) // one may have several addresses
-	if len(savers) >= durableCopies || len(s.union(func(u KeyUse) []string { return u.Members })) == 0 {
+	var shutOut []string
+	for _, addr := range s.membersUsing(done.Label) {
+		shutOut = append(shutOut, s[addr].Self) // one may have several addresses
+	}
+	isShutOut := func(member string) bool { return slices.Contains(shutOut, member) }
+	savers := slices.DeleteFunc(s.union(func(u KeyUse) []string { return []string{u.Self} }), isShutOut)
+	members := slices.DeleteFunc(s.union(func(u KeyUse) []string { return append([]string{u.Self}, u.Members...) }), isShutOut)
+	if len(savers) >= min(durableCopies, len(members)) {
 		return nil
 	}
-	return retry.Later(fmt.Errorf("%s and its hosts now refuse %s, but no other member has saved that, so it would be lost with one disk: "+
-		"repeat this when another is up (not confirmed: %s)", done.Members[0], done.Label, strings.Join(done.Unconfirmed, ", ")))
+	return retry.Later(fmt.Errorf("%s is now refused by %s and the hosts there, but two members with other keys must save that, or it could be lost with one disk: "+
+		"repeat this when another is up (not confirmed: %s)", done.Label, strings.Join(done.Members, ", "), strings.Join(done.Unconfirmed, ", ")))
 }
 
 // checkEveryFarm fails if a member trusts a farm that has not revoked the name, as during a rotation. A farm's key revokes only what it has issued.

@@ -37,7 +37,8 @@ func (k *key) own() ownKey {
 // revoked, and within two seconds of that key's expiry, or of a change to the key file that drops its farm.
 //
 // The other side knows only the key that the handshake showed. So this side closes the connection when it takes a key of another
-// name, which may be revoked without its hearing of it, or when a renewed key expires first.
+// name, which may be revoked without its hearing of it, or when a renewed key expires first. A publisher would not hear of
+// that either, and cannot resume an upload, so its connection lasts for as long as the new key is not known to have ended.
 func (r *Ring) Watcher() (watch func(*tls.Conn)) {
 	if r.path == "" {
 		return func(*tls.Conn) {}
@@ -77,10 +78,10 @@ func (r *Ring) closeUntrusted() {
 	r.watching.mu.Lock()
 	defer r.watching.mu.Unlock()
 	k, closed := r.current(), 0 // under the lock, so that no connection in the list is newer than k
-	own := k.own()
+	own, live := k.own(), k.checkLive(k.file.Farm, k.anyCert()) == nil
 	for pointer, entry := range r.watching.conns {
 		conn := pointer.Value()
-		if conn != nil && entry.passes(k) && entry.own.standsFor(own) {
+		if conn != nil && entry.passes(k) && (entry.own.standsFor(own) || live && entry.publishes()) {
 			continue
 		}
 		if conn != nil && conn.NetConn().Close() == nil { // a farewell alert could block
@@ -96,6 +97,11 @@ func (r *Ring) closeUntrusted() {
 // standsFor reports whether a connection that was made with one key may go on under another.
 func (made ownKey) standsFor(now ownKey) bool {
 	return made.keyID == now.keyID && (made.expires.Equal(now.expires) || time.Now().Before(now.expires))
+}
+
+func (w *watched) publishes() bool {
+	role := holderOf(w.peer).Role
+	return role == Publisher || role == Contributor
 }
 
 // passes checks the peer's signature only once, since an origin has thousands of connections.
