@@ -7,6 +7,7 @@ import (
 	"io"
 	"path/filepath"
 	"slices"
+	"strings"
 )
 
 // Domain is what libvirt's hook needs of a domain's XML.
@@ -15,6 +16,12 @@ type Domain struct {
 		Disk *DiskRequest `xml:"urn:swarmboot:libvirt:1 disk"`
 	} `xml:"metadata"`
 	Disks []domainDisk `xml:"devices>disk"`
+	// QEMUArguments may give the guest a disk that libvirt does not know of, and so cannot take a snapshot of.
+	QEMUArguments []qemuArgument `xml:"commandline>arg"`
+}
+
+type qemuArgument struct {
+	Value string `xml:"value,attr"`
 }
 
 // DiskRequest is the element of a domain's metadata that asks for a clean disk at each start.
@@ -63,9 +70,11 @@ func (d Domain) CheckStart() error {
 }
 
 // hasSnapshotOf reports whether a file lies over the socket. The XML need not list what is under a qcow2 file, so such a file
-// counts if no disk names the socket.
+// counts if nothing else names the socket.
 func (d Domain) hasSnapshotOf(socket string) bool {
 	isOurs := func(layer domainDisk) bool { return realPath(layer.Host.Socket) == realPath(socket) }
+	named := slices.ContainsFunc(d.Disks, isOurs) ||
+		slices.ContainsFunc(d.QEMUArguments, func(a qemuArgument) bool { return strings.Contains(a.Value, socket) })
 	for _, disk := range d.Disks {
 		last := &disk
 		for ; last.Backing != nil; last = last.Backing {
@@ -73,7 +82,7 @@ func (d Domain) hasSnapshotOf(socket string) bool {
 				return true
 			}
 		}
-		if disk.Driver.Type == "qcow2" && last.Type != "" && !slices.ContainsFunc(d.Disks, isOurs) {
+		if disk.Driver.Type == "qcow2" && last.Type != "" && !named {
 			return true
 		}
 	}

@@ -27,3 +27,11 @@ func TestADomainDoesNotStartUnderASnapshot(t *testing.T) {
 		}
 	}
 }
+
+func TestADiskAmongQEMUsArgumentsIsNoSnapshot(t *testing.T) {
+	domain := must.Get(ReadDomain(strings.NewReader(`<domain xmlns:qemu="http://libvirt.org/schemas/domain/qemu/1.0">` +
+		`<metadata><disk xmlns="urn:swarmboot:libvirt:1" image="rc" socket="/run/vms/s"/></metadata>` +
+		`<devices><disk type="file"><driver type="qcow2"/></disk></devices>` +
+		`<qemu:commandline><qemu:arg value="-blockdev"/><qemu:arg value="driver=nbd,server.path=/run/vms/s"/></qemu:commandline></domain>`)))
+	must.Pass(t, domain.CheckStart())
+}
