@@ -6,9 +6,9 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"time"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"go.uber.org/goleak"
 
