@@ -40,3 +40,5 @@ They run one after another, and not during the storms' other faults. The storms 
 
 A member of 0.5.0 ignores new fields, so it would apply an entry differently. A stamp on each entry was tried first, but its snapshots drop new state too. So the state has one format.
 Members raise it by an entry, once every member answers with the new release. Until then all apply 0.5.0's rules and write its files, so any may go back. Afterwards they refuse an older member.
+
+A member of 0.5.0 also ignores the word that it has a rival. At first an upgraded one could therefore shun it for good after a quick restart, which the upgrade's test showed in about one run of six.

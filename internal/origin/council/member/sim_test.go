@@ -69,6 +69,7 @@ type machine struct {
 	name    string
 	peers   []string
 	leadsTo *machine // where its name leads instead, if anywhere
+	format  int      // one that is below the others' stands for 0.5.0
 	*process
 
 	disk      member.Log
@@ -216,7 +217,7 @@ func (m *machine) start() {
 	var err error
 	p.Member, err = member.Start(member.Config{
 		Peers: m.peers, Machine: witnessed{p.state, m.farm}, Seed: func() []byte { return m.app.seed(m) }, Found: m.app.found,
-		NewMachine: m.app.blank, Shown: func(string) {},
+		Format: m.format, NewMachine: m.app.blank, Shown: func(string) {},
 		Logger: logger, Rand: m.rand, Tail: 10, Timeout: m.timeout, Without: m.without,
 	}, m.disk, nil)
 	if err != nil {
@@ -357,6 +358,7 @@ func (m *machine) call(request *member.Request) {
 			to.Serve(request)
 			to.flush()
 			reply := to.Answer(request)
+			reply.Rivalled = reply.Rivalled && m.format >= to.format
 			if reply.Log != nil && m.logTime > 0 {
 				m.after(m.logTime, func() { end(reply) })
 				return
