@@ -25,10 +25,13 @@ func (n *Node) divideMemory() cache.Config {
 	n.tasks.Go(func() { n.memory.Run(n.ctx, n.decoded) })
 	return cache.Config{
 		FS: vfs.OS, Dir: n.path("cache"), Limit: n.config.CacheLimit, Precedence: &n.dir.Precedence, Log: n.log,
-		MaxPieces: int(budget.Index() / cache.PieceCost), Buffer: budget.Buffer(), Slabs: &n.memory.Slabs,
+		MaxPieces: n.maxPieces(), Buffer: budget.Buffer(), Slabs: &n.memory.Slabs,
 		InMemory: n.decoded.Keeps, Linger: func() int64 { return n.memory.Unwritten(n.decoded) },
 	}
 }
+
+// maxPieces is how many the cache's part of the budget can list.
+func (n *Node) maxPieces() int { return int(n.config.Memory.Index() / cache.PieceCost) }
 
 // affordsDecoding puts off pieces for later boots while processors are contended, since steering will ask for each
 // just before it is read. On a starved host even that would only hold up the links.

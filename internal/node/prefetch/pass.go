@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"sync/atomic"
 
 	"swarmboot/internal/image/index"
@@ -13,28 +14,32 @@ import (
 )
 
 // ErrNoRoom means that a host's share of an image is larger than its cache can spare.
-var ErrNoRoom = errors.New("the host's share of the image does not fit in a quarter of its cache, or on its disk: raise --cache-size, free some space, or give its rack more hosts")
+var ErrNoRoom = errors.New("the host's share of the image does not fit in a quarter of its cache, or on its disk: raise --cache-size, free some space, or give its rack more hosts. A share of very many pieces needs more --memory")
 
 // pass goes through a host's images once, the latest first. A piece that they have in common counts once.
 type pass struct {
 	*PlacerConfig
 	share     grid.Share
-	shareRoom int64 // what is left for indexes and shares
-	fillRoom  int64 // what is left for whole images; negative once one has not fitted
-	rackFull  bool  // an image's part for the rack has not fitted, so the earlier images get none either
-	counted   map[uint64]struct{}
-	partial   []Release // those that do not fit
+	shareRoom int64               // what is left for indexes and shares
+	fillRoom  int64               // what is left for whole images; negative once one has not fitted
+	rackFull  bool                // an image's part for the rack has not fitted, so the earlier images get none either
+	counted   map[uint64]struct{} // the pieces that have room
+	partial   []Release           // those that do not fit
 	batches   *atomic.Int64
+
+	// The two rooms in pieces, so that a pass remembers about as many as the cache could list, however large the images.
+	sharePieces, fillPieces int
 }
 
 func newPass(c *PlacerConfig, share grid.Share, batches *atomic.Int64) *pass {
-	room := c.Swarm.CacheRoom()
+	room, pieces := c.Swarm.CacheRoom(), cmp.Or(c.MaxPieces, math.MaxInt)
 	return &pass{
 		PlacerConfig: c, share: share, counted: map[uint64]struct{}{}, batches: batches,
 		// The cache evicts up to a sixteenth at a time, and its files have tables, so it never holds all that there is room for.
 		shareRoom: min(c.CacheLimit/4, room*7/8),
 		// The last quarter is for the next release's changes, and for what guests read of other images.
-		fillRoom: min(room*3/4, c.FillLimit),
+		fillRoom:    min(room*3/4, c.FillLimit),
+		sharePieces: pieces / 8 * 7, fillPieces: pieces / 4 * 3,
 	}
 }
 
@@ -52,12 +57,14 @@ func (p *pass) placeShare(ctx context.Context, r Release) (found survey, wanted 
 		_, again := p.counted[ref.Name.Key()]
 		size := int64(ref.Size)
 		if !again {
-			p.counted[ref.Name.Key()] = struct{}{}
-			p.fillRoom -= size
+			p.fillRoom, p.fillPieces = p.fillRoom-size, p.fillPieces-1
+		}
+		if p.fillPieces < 0 {
+			p.fillRoom = -1
 		}
 		if inShare && !again {
-			p.shareRoom -= size
-			if p.shareRoom < 0 {
+			p.shareRoom, p.sharePieces = p.shareRoom-size, p.sharePieces-1
+			if p.shareRoom < 0 || p.sharePieces < 0 {
 				inShare, noRoom = false, ErrNoRoom
 			}
 		}
@@ -66,7 +73,7 @@ func (p *pass) placeShare(ctx context.Context, r Release) (found survey, wanted 
 		}
 		holds := p.Swarm.Has
 		if inShare || p.fillRoom >= 0 { // what does not fit must age, so that it is what the cache evicts
-			holds = p.Swarm.Renew
+			holds, p.counted[ref.Name.Key()] = p.Swarm.Renew, struct{}{}
 		}
 		switch {
 		case holds(ref.Name):
@@ -88,25 +95,30 @@ func (p *pass) placeShare(ctx context.Context, r Release) (found survey, wanted 
 		// What only the rack's own copy needs gets the room that is left. Otherwise every full host would lack the image's end.
 		var forRack []piece.Ref
 		var rackSize int64
+		var rackPieces int
 		err = p.walk(ctx, x, func(ref piece.Ref) error {
 			key := ref.Name.Key()
 			forRow := p.share.HoldsForRow(key)
-			if !forRow && p.share.Holds(key) {
+			onlyForRack := !forRow && p.share.Holds(key)
+			if onlyForRack {
 				if _, again := p.counted[key]; !again {
-					rackSize += int64(ref.Size)
+					rackSize, rackPieces = rackSize+int64(ref.Size), rackPieces+1
 				}
-				p.rackFull = p.rackFull || rackSize > p.shareRoom
+				p.rackFull = p.rackFull || rackSize > p.shareRoom || rackPieces > p.sharePieces
 				if !p.rackFull {
 					forRack = append(forRack, ref)
 				}
 			}
 			count(ref, noRoom == nil && forRow)
+			if onlyForRack && !p.rackFull {
+				p.counted[key] = struct{}{}
+			}
 			return nil
 		})
-		if p.rackFull || rackSize > max(0, p.shareRoom) {
-			p.rackFull, noRoom, forRack, rackSize = true, ErrNoRoom, nil, 0
+		if p.rackFull || rackSize > max(0, p.shareRoom) || rackPieces > max(0, p.sharePieces) {
+			p.rackFull, noRoom, forRack, rackSize, rackPieces = true, ErrNoRoom, nil, 0, 0
 		}
-		p.shareRoom -= rackSize
+		p.shareRoom, p.sharePieces = p.shareRoom-rackSize, p.sharePieces-rackPieces
 		for _, ref := range forRack {
 			if !p.Swarm.Has(ref.Name) {
 				found.lackedRest -= int64(ref.Size)

@@ -53,6 +53,8 @@ type PlacerConfig struct {
 	WatchCache func([]piece.Ref) Watch
 	// FillLimit bounds the images that the host holds whole, besides the cache's own room.
 	FillLimit int64
+	// MaxPieces is how many pieces the cache has the memory to list. 0 is no bound.
+	MaxPieces int
 	Log       *slog.Logger
 }
 

@@ -63,6 +63,19 @@ var third = shareOf(1, 3)
 // isRoot picks a quarter of any share.
 func isRoot(key uint64) bool { return key%4 == 0 }
 
+func TestAShareOfMorePiecesThanTheCacheCanListHasNoRoom(t *testing.T) {
+	scenario(t, func(f *fixture) {
+		const most = 64
+		p, rc := f.placer(third, func(c *PlacerConfig) { c.MaxPieces = most })
+		err := p.Await(f.Context(), rc)
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if !errors.Is(err, ErrNoRoom) || len(f.held) > most {
+			f.Errorf("it fetched %d pieces, and ended with %v", len(f.held), err)
+		}
+	})
+}
+
 func TestAHostPlacesItsShareAsIdleWorkOnceItIsToldTo(t *testing.T) {
 	scenario(t, func(f *fixture) {
 		p, rc := f.placer(third)
