@@ -34,7 +34,8 @@ type exportCommand struct {
 // formatsByExtension has "" for the names that promise a format that export does not write.
 var formatsByExtension = map[string]export.Format{
 	".raw": export.Raw, ".qcow2": export.QCOW2, ".qcow": "", ".vmdk": "", ".vhd": "", ".vhdx": "", ".vdi": "", ".ova": "",
-	".xz": "", ".gz": "", ".zst": "", ".bz2": "", ".zip": "", ".tar": "",
+	".xz": "", ".gz": "", ".zst": "", ".bz2": "", ".zip": "", ".tar": "", ".lz4": "", ".7z": "", ".box": "",
+	".tgz": "", ".txz": "", ".tzst": "", ".tbz": "", ".tbz2": "",
 }
 
 // Validate is called by the parser, even if an argument is missing.

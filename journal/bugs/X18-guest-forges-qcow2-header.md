@@ -8,13 +8,20 @@ It was known before this round, from [reading-images.md](../reading-images.md).
 
 Without `--format`, a raw disk on which a guest has written a consistent qcow2 image that reaches the disk's end is read as qcow2.
 
-## Why it breaks no promise
+With `--follow-backing`, that header could have another local file published.
 
-Under default settings the guest gains nothing: it chooses the published bytes, as it would by writing them, and a backing file is
-refused. Only `--follow-backing` lets the header name another file, and only without `--format`. The manual says to give
-`--format` for any disk that an untrusted guest has written, and `commit` never guesses. Such a file is a valid qcow2 image, so no
-test of its bytes can tell.
+## Fix
+
+A backing file is followed only if something besides the header says that the file is qcow2: its name, `--format`, or the image
+above it. The other formats already needed that.
+
+What is left cannot be fixed. Such a file is a valid qcow2 image, byte for byte like a cloud image that is named `.img`. The guest
+gains nothing by it: it chooses the published bytes, as it would by writing them. `commit` never guesses.
+
+## Cost
+
+An overlay that is not named `.qcow2` needs `--format qcow2` beside `--follow-backing`.
 
 ## Test
 
-`TestAGuestCannotChooseItsDisksFormat` and `TestBackingFilesAreFollowedOnlyOnRequest` pin the behaviour.
+`TestBackingFilesAreFollowedOnlyOnRequest` and `TestAGuestCannotChooseItsDisksFormat`.

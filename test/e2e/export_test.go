@@ -45,7 +45,9 @@ func TestAReaderExportsWithoutBeingAHost(t *testing.T) {
 	o.fails("export rc@"+strings.Repeat("0", 64)+" bad", 1, "0000")
 	o.fails("export rc absent/bad", 1, "no such file")
 	o.fails("export rc bad --format vmdk", 2, "raw or qcow2")
-	o.fails("export rc bad.vmdk", 2, "--format")
+	for _, extension := range []string{"vmdk", "box", "tgz", "lz4", "7z"} {
+		o.fails("export rc bad."+extension, 2, "--format")
+	}
 	o.fails("export rc -", 2, "name a file")
 	for _, change := range []string{"publish rc.raw --name rc2", "tag rc other", "rm rc", "gc", "node --data d --listen 127.0.0.1:0"} {
 		o.fails(change+" --key reader.key", 2, "wrong role")

@@ -3,6 +3,7 @@ package publish
 import (
 	"archive/tar"
 	"archive/zip"
+	"compress/bzip2"
 	"context"
 	"errors"
 	"fmt"
@@ -119,7 +120,7 @@ func explainTar(broken string, err error) error {
 }
 
 func readZip(file *rawFile) archiveReader {
-	const encrypted = 1 // a file's flag
+	const encrypted, bzip2Method = 1, 12 // a file's flag, and a way to pack it
 	explain := func(err error) error {
 		if !failed(err) {
 			return err
@@ -131,6 +132,7 @@ func readZip(file *rawFile) archiveReader {
 		return func() (archivedFile, error) { return archivedFile{}, explain(fmt.Errorf("%w", err)) }
 	}
 	archive.RegisterDecompressor(zip.Deflate, flate.NewReader) // It is faster than the standard library's.
+	archive.RegisterDecompressor(bzip2Method, func(packed io.Reader) io.ReadCloser { return io.NopCloser(bzip2.NewReader(packed)) })
 	unread := slices.DeleteFunc(archive.File, func(f *zip.File) bool { return f.Mode().IsDir() })
 	return func() (archivedFile, error) {
 		if len(unread) == 0 {
@@ -140,7 +142,7 @@ func readZip(file *rawFile) archiveReader {
 		unread = unread[1:]
 		content, err := entry.Open()
 		if entry.Flags&encrypted != 0 || errors.Is(err, zip.ErrAlgorithm) {
-			return archivedFile{}, fmt.Errorf("%s in the zip archive is encrypted, or packed by another method than deflate: %s", printable(entry.Name), unpack)
+			return archivedFile{}, fmt.Errorf("%s in the zip archive is encrypted, or packed by another method than deflate or bzip2: %s", printable(entry.Name), unpack)
 		} else if err != nil {
 			return archivedFile{}, explain(fmt.Errorf("%s: %w", printable(entry.Name), err))
 		}

@@ -39,7 +39,10 @@ func (in *input) watchBehind(w *watch) error {
 				return writableThrough(name, other)
 			}
 		}
-		return nil
+		if attribute(device, "ro") != "1" { // It is itself a writer, which would hide any other even if the file were in sight.
+			return nil
+		}
+		return fmt.Errorf("the file behind %s has been deleted, so it cannot be watched for writers; give --sha256", name)
 	}
 	backing, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0)
 	if err != nil {

@@ -17,7 +17,7 @@
 // followed only on request, and only for an image that is a plain local file.
 //
 // An image, an archive or a packed file is never taken for a raw disk, even under --format raw. Under --force-raw, only what both the
-// file's name and its header declare is unpacked. A qcow2 file may be named .img.
+// file's name and its header declare is unpacked. A qcow2 file may be named .img, but its backing file is then followed only under --format.
 //
 // # Downloads
 //
@@ -33,7 +33,8 @@
 // Renaming a file, linking it and changing its mode all count as changes to it. While a publish runs, QEMU cannot open the image for
 // writing. A writer that stays idle is noticed if it is QEMU, a mount or a loop device. Any other is noticed only if it has the file open on
 // this machine, the publisher is root or the file's owner, and the source is not a writable loop device. A loop device whose file is out of
-// sight, as in a container, needs a checksum. QEMU's FUSE export is refused, so the image behind it must be published.
+// sight, as in a container, needs a checksum. So does a read-only one whose file is deleted.
+// QEMU's FUSE export is refused, so the image behind it must be published.
 //
 // # Reading only the change
 //

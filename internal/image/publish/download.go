@@ -38,7 +38,7 @@ type download struct {
 	ended  bool
 	// validator is how the server has labelled a file that starts with all the bytes so far.
 	validator string
-	unjoined int64 // the last offset at which no reply could be joined
+	unjoined  int64 // the last offset at which no reply could be joined
 
 	reply *response // nil between connections
 }

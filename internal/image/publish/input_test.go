@@ -129,8 +129,8 @@ func TestATruncatedDiskIsRefusedInsideQcow2(t *testing.T) {
 	short = append(short, patched(map[int]string{64: "_BHRfS_M", 209: "\x00\x00\x10"})...)
 	raw := writeSparse(t, short)
 	qemu(t, "qemu-img", "convert", "-f", "raw", "-O", "qcow2", raw, raw+".copy")
-	qemu(t, "qemu-img", "create", "-f", "qcow2", "-b", raw, "-F", "raw", raw+".top", "1M")
-	for _, path := range []string{raw, raw + ".copy", raw + ".top"} {
+	qemu(t, "qemu-img", "create", "-f", "qcow2", "-b", raw, "-F", "raw", raw+".qcow2", "1M")
+	for _, path := range []string{raw, raw + ".copy", raw + ".qcow2"} {
 		mustRefuse(t, Config{Path: path, FollowBacking: true}, "Btrfs file system needs 1048576")
 	}
 }
@@ -220,7 +220,8 @@ func TestBackingFilesAreFollowedOnlyOnRequest(t *testing.T) {
 	clear(data[256<<10 : 272<<10])
 
 	mustRefuse(t, Config{Path: top}, "--follow-backing")
-	disk, follow := crashfs.New(1), Config{Name: "a", Path: top, FollowBacking: true}
+	mustRefuse(t, Config{Path: top, FollowBacking: true}, "--format qcow2") // A guest may have written all of it.
+	disk, follow := crashfs.New(1), Config{Name: "a", Path: top, FollowBacking: true, Format: Qcow2}
 	mustRun(t, disk, follow)
 	mustHold(t, disk, "a", data)
 

@@ -114,6 +114,9 @@ func (in *input) unwrap(ctx context.Context, l *layer) error {
 			}
 		}
 		k, err := l.choose(c.Format, c.ForceRaw)
+		if err == nil && k == nil && !c.ForceRaw {
+			err = in.refuseSelfExtracting(ctx, l)
+		}
 		switch {
 		case err != nil:
 			return err
@@ -148,7 +151,7 @@ func (in *input) openImage(ctx context.Context, l *layer, k *kind, declared Form
 		return nil, 0, err
 	}
 	if declared == "" && !l.namedAs(k) {
-		if err := refuseDoubtfulQcow2(l); err != nil {
+		if err := refuseDoubtfulQcow2(l, in.config.FollowBacking && l.local); err != nil {
 			return nil, 0, err
 		}
 	}

@@ -39,11 +39,12 @@ func (in *input) onlyDisk(ctx context.Context, next archiveReader, what, fileNam
 	}
 	disk.content = io.MultiReader(disk.content, readerFunc(func([]byte) (int, error) {
 		other, err := search.rival(ctx, disk)
-		if err != nil {
+		switch {
+		case err != nil:
 			return 0, err
-		} else if other.link != "" {
+		case other.link != "":
 			return 0, fmt.Errorf("it is %s with both %s and %s in it, which is no plain file and may stand for the disk: %s", what, printable(disk.name), printable(other.name), unpack)
-		} else if other.content != nil {
+		case other.content != nil:
 			return 0, fmt.Errorf("it is %s with both %s and %s in it, and only one disk can be published: %s", what, printable(disk.name), printable(other.name), unpack)
 		}
 		return 0, cmp.Or(claims.check(), io.EOF)

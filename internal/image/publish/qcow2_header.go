@@ -154,7 +154,8 @@ func (h *qcow2Header) usesCluster(file *rawFile, cluster int64) bool {
 }
 
 // refuseDoubtfulQcow2 fails if a file that starts like qcow2 may be a raw disk, since a guest can write any header.
-func refuseDoubtfulQcow2(l *layer) error {
+// However sound the header is, that is no reason to follow it to another file.
+func refuseDoubtfulQcow2(l *layer, following bool) error {
 	h, err := readQcow2Header(l.file)
 	var doubt string
 	switch {
@@ -162,6 +163,8 @@ func refuseDoubtfulQcow2(l *layer) error {
 		doubt = err.Error()
 	case !h.fillsFile(l.file):
 		doubt = "that image does not reach the file's end, or is truncated"
+	case following && h.backingName != "":
+		doubt = "nothing else says that it is an image"
 	default:
 		return nil
 	}

@@ -21,7 +21,7 @@ func TestBackingNamesAreResolvedAsTheKernelDoes(t *testing.T) {
 	for _, from := range [][2]string{{".", "latest/top"}, {"latest", "top"}} {
 		t.Chdir(from[0])
 		disk := crashfs.New(1)
-		mustRun(t, disk, Config{Name: "a", Path: from[1], FollowBacking: true})
+		mustRun(t, disk, Config{Name: "a", Path: from[1], FollowBacking: true, Format: Qcow2})
 		mustHold(t, disk, "a", right)
 	}
 }
@@ -47,7 +47,7 @@ func TestRandomChainsReadAsInQEMU(t *testing.T) {
 		want, err := os.ReadFile(below + ".raw")
 		must.Pass(t, err)
 		disk := crashfs.New(1)
-		mustRun(t, disk, Config{Name: "a", Path: below, FollowBacking: true})
+		mustRun(t, disk, Config{Name: "a", Path: below, FollowBacking: true, Format: Qcow2})
 		mustHold(t, disk, "a", want)
 	}
 }
@@ -84,7 +84,7 @@ func TestAQcow2ImagesHolesAreNotRead(t *testing.T) {
 		qemu(t, "qemu-io", "-c", "write -P 1 1G 64k", "-c", "write -P 2 3G 64k", image[0])
 		var steps int
 		var last Progress
-		mustRun(t, crashfs.New(1), Config{Name: "a", Path: image[0], FollowBacking: true, Progress: func(p Progress) { steps, last = steps+1, p }})
+		mustRun(t, crashfs.New(1), Config{Name: "a", Path: image[0], FollowBacking: true, Format: Qcow2, Progress: func(p Progress) { steps, last = steps+1, p }})
 		if steps > 10 || last.Data != 128<<10 {
 			t.Errorf("%s: %d bytes of data took %d steps", image[0], last.Data, steps)
 		}
@@ -100,7 +100,7 @@ func TestABackingNameMayStartWithAProtocol(t *testing.T) {
 	}
 	for _, backing := range []string{"file:base", "./a:b", "nbd:base"} {
 		qemu(t, "qemu-img", "create", "-f", "qcow2", "-u", "-b", backing, "-F", "raw", "out/top", "1M")
-		c := Config{Path: "out/top", FollowBacking: true}
+		c := Config{Path: "out/top", FollowBacking: true, Format: Qcow2}
 		if backing == "nbd:base" {
 			mustRefuse(t, c, `protocol "nbd"`)
 			continue

@@ -14,7 +14,9 @@ func TestAContainerWithAWeakMagicNumberIsRefused(t *testing.T) {
 	commented := slices.Concat(content(2, 100_000), zipOf(member{"disk.raw", data}), []byte("hello"))
 	commented[len(commented)-7] = 5
 	arj := binary.LittleEndian.AppendUint32([]byte("\x60\xea\x06\x00header"), crc32.ChecksumIEEE([]byte("header")))
+	sevenZip := binary.LittleEndian.AppendUint32([]byte("7z\xbc\xaf\x27\x1c\x00\x04"), crc32.ChecksumIEEE(data[:20]))
 	for want, file := range map[string][]byte{
+		"a self-extracting 7z":     slices.Concat(before("MZ"), sevenZip, data),
 		"an lzma file":             pack(t, "xz --format=lzma --lzma1=preset=0,lc=0,pb=0", data),
 		"a compress file":          before("\x1f\x9d\x8c"),
 		"an ARJ archive":           before(string(arj)),
@@ -26,16 +28,20 @@ func TestAContainerWithAWeakMagicNumberIsRefused(t *testing.T) {
 	} {
 		mustRefuse(t, Config{Path: saveAs(t, "disk.img", file), Format: Raw}, want)
 	}
-	for _, disk := range [][]byte{before("\x60\xea\x06\x00"), before("\x8c\x0d\x04"), before("\x71\xc7"), base64.StdEncoding.AppendEncode(nil, content(1, 96<<10))} {
+	for _, disk := range [][]byte{before("MZ7z\xbc\xaf\x27\x1c"), before("\x60\xea\x06\x00"), before("\x8c\x0d\x04"), before("\x71\xc7"), base64.StdEncoding.AppendEncode(nil, content(1, 96<<10))} {
 		mustDownload(t, Config{Path: saveAs(t, "disk.img", disk)}, disk)
+		mustDownload(t, stream("a", disk), disk)
 	}
 }
 
 func TestUncommonFormsOfSupportedFilesAreRead(t *testing.T) {
 	data := content(1, 128<<10)
+	bzip2Zipper := saveAs(t, "zipper.py", []byte(`import sys, zipfile
+with zipfile.ZipFile(sys.stdout.buffer, "w", zipfile.ZIP_BZIP2) as z: z.writestr("disk.raw", sys.stdin.buffer.read())`))
 	for name, file := range map[string][]byte{
 		"disk.lz4":          slices.Concat([]byte("\x50\x2a\x4d\x18\x04\x00\x00\x00note"), pack(t, "lz4", data)),
 		"azure.vhdfixed.gz": pack(t, "gzip", converted(t, data, "vpc -o subformat=fixed,force_size=on")),
+		"bzip2.zip":         pack(t, "python3 "+bzip2Zipper, data),
 		"piped.zip":         zipOf(member{"-", data}),
 	} {
 		mustDownload(t, Config{Path: saveAs(t, name, file)}, data)

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
 )
@@ -30,7 +31,7 @@ func openInQEMU(t *testing.T, args ...string) (quit func()) {
 
 func TestAnImageThatQEMUIsWritingIsRefused(t *testing.T) {
 	base := writeSparse(t, content(1, 1<<20))
-	top := Config{Name: "a", Path: base + ".top", FollowBacking: true}
+	top := Config{Name: "a", Path: base + ".top", FollowBacking: true, Format: Qcow2}
 	qemu(t, "qemu-img", "create", "-f", "qcow2", "-b", base, "-F", "raw", top.Path)
 	for _, args := range [][]string{{top.Path}, {"-f", "raw", base}} {
 		quit := openInQEMU(t, args...)
@@ -90,4 +91,15 @@ func TestALoopDeviceWhoseFileIsOutOfSightIsKnownByItsInode(t *testing.T) {
 	other := attachLoop(t, path+".link")
 	must.Pass(t, os.Remove(path+".link"))
 	mustFail(t, Config{Path: device}, "can be written through "+other)
+}
+
+func TestALoopDeviceWhoseFileIsDeletedNeedsAChecksum(t *testing.T) {
+	data := content(1, 1<<20)
+	path := writeSparse(t, data)
+	device := attachLoop(t, path, "--read-only")
+	writer := must.Get(os.OpenFile(path, os.O_WRONLY, 0))
+	defer writer.Close()
+	must.Pass(t, os.Remove(path))
+	mustFail(t, Config{Path: device}, "give --sha256")
+	mustDownload(t, Config{Path: device, SHA256: new(piece.Sum(data))}, data)
 }
