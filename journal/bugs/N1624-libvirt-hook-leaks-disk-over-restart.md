@@ -23,3 +23,7 @@ While the node is down, starting or stopping such a domain takes 15 s longer.
 ## Test
 
 `test/known/fixed/n1624-*.sh`.
+
+## Still open
+
+If the node stays down for over 15 s, the disk stays until that domain starts again or somebody detaches it. The hook could leave a note for the node's next run, as a job that has passed does. That was not built. `test/known/n1624-*.sh` shows it.

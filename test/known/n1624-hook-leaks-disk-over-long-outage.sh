@@ -1,0 +1,19 @@
+#!/bin/bash
+# H13: the libvirt hook deletes a domain's disk when the domain stops. If the node stays down for longer than the hook waits, the disk stays
+# until that domain starts again. Cause: the hook leaves no note for the node's next run. CONTROL=1 leaves the node up.
+PORT=7400
+# shellcheck source=test/known/farm.bash
+. "$(dirname "$0")/farm.bash"
+export SWARMBOOT_DATA=$W/n1
+farm $A; origin A; pub rc1; node 1
+hook() {
+  echo "<domain><metadata><s:disk xmlns:s='urn:swarmboot:libvirt:1' image='rc1' socket='$W/s' owner='0'/></metadata></domain>" |
+    "$SB" libvirt-hook -- web "$@" - >>hook.log 2>&1
+}
+hook prepare begin || broken "the start"
+[ "$CONTROL" = 1 ] || stop 1
+hook release end
+[ "$CONTROL" = 1 ] || node 1
+gone() { "$SB" vms --json | jq -e 'length == 0'; }
+await 5 gone && right "the disk is deleted"
+wrong "the stopped domain's disk stays"
