@@ -33,7 +33,7 @@ At 2cc1a39 each lane but `lint` was given 2 cores, side by side: `lab` took 1:36
 | Fixed groups of cores, or a pool | A pool, in a fixed order | The same loop serves 2, 12 and 32 cores |
 | One disk for all | An ext4 for each lane, on a loop device in memory | On one file system a sync waits for others' writes, and a node takes a cache read of over 200 ms for a miss. Plain tmpfs has no write-back, and hosts do not use it. The fullest lane seen, `known`, held 1.1 GB. The price is that no test meets a real disk's delays, except where it plants them |
 | A PID namespace for each lane | No | It would stop stray signals, but a node behaves differently in a container |
-| Scripts of bugs that show only sometimes | Before a release | No outcome of theirs fails a test, and 11 of the 16 need the lane to themselves |
+| Scripts of bugs that show only sometimes | [A lane of their own](#lanes-for-the-scripts-that-measure-time) | Most need its cores to themselves |
 | How many other scripts at once | One for two cores | They mostly wait: the lane uses under two of its eight cores |
 | Stop at the first failure | No | One run now shows every failure, and lists them at its end |
 
@@ -65,3 +65,22 @@ another has hung on purpose, as `fixed/x21` does for some seconds.
 `race` took 11:19 while other cores stood idle, and half of that was two packages: `origin` and `image/publish`. They now have the lane `race-long`.
 Much of their time went on copying origins' reserves inside the simulated file system, since the detector maps and marks every new byte. Its copies now share unchanged files.
 That took the slowest test from 68 to 32 s of processor time.
+
+## Lanes for the scripts that measure time
+
+The scripts in `test/known/timed` had left CI after late reads on crowded cores, so nothing held real processes to 2 s on links that are just wide enough.
+They now run one at a time in the lane `timed`, with their loads and limits unchanged. These three runs had four cores of a machine whose other 28 were busy, with a load average of up to 50.
+Each took under 3 minutes.
+
+| Script | Worst read, s |
+|---|---|
+| N1100 | 1.01, 1.14, 1.02 |
+| N1105 | 1.58, 1.69, 1.69 |
+| N402 | 1.33, 1.63, 1.10 |
+| N760 | 1.49, 1.52, 1.45 |
+| N861 | 1.49, 1.63, 1.52 |
+| N862 | 1.55, 1.51, 1.49 |
+| X28 | 1.61, 1.65, 1.62 |
+| N601, which wants 500 reads | 658, 660 and 786 reads |
+
+The lane `sometimes` runs the scripts of open bugs that do not always show, in about as long. It fails only if one can no longer be set up.

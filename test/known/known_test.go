@@ -34,9 +34,15 @@ const (
 	alone = "\n# Runs alone.\n"
 )
 
-// Off by default, because these scripts take minutes and their outcomes depend on timing. Turn it on before a release,
-// to learn which of their bugs still show. See journal/ci-lanes.md.
-var runSometimes = flag.Bool("sometimes", false, "also run the scripts of bugs that show only sometimes")
+// Off by default, because these scripts hold real processes to deadlines, which they miss beside other tests.
+// Turn it on where nothing else uses the cores, as CI's lanes do. See journal/ci-lanes.md.
+var runTimed = flag.Bool("timed", false, "also run the scripts that need cores of their own")
+
+func needQuietCores(t *testing.T) {
+	if !*runTimed {
+		t.Skip("run with -timed on cores that nothing else uses")
+	}
+}
 
 func TestMain(m *testing.M) { os.Exit(rigtest.Main{M: m}.Run()) }
 
@@ -80,9 +86,7 @@ func TestEachKnownBugStillShows(t *testing.T) {
 }
 
 func TestBugsThatShowOnlySometimes(t *testing.T) {
-	if !*runSometimes {
-		t.Skip("run with -sometimes before a release")
-	}
+	needQuietCores(t)
 	eachScript(t, slices.DeleteFunc(scripts(), func(script string) bool { return !showsSometimes(script) }), func(t *testing.T, script string) {
 		if !bugShows(t, script, 1) {
 			t.Skip("it did not show this time, and may be gone")
@@ -94,10 +98,8 @@ func TestBugsThatShowOnlySometimes(t *testing.T) {
 func TestEachFixedBugStaysFixed(t *testing.T) { eachPasses(t, "fixed/*.sh") }
 
 // The scripts in timed need quiet cores. Each of their bugs also has a test that does not depend on time.
-func TestFixedBugsThatShowedOnlySometimes(t *testing.T) {
-	if !*runSometimes {
-		t.Skip("run with -sometimes before a release")
-	}
+func TestEachTimedBugStaysFixed(t *testing.T) {
+	needQuietCores(t)
 	eachPasses(t, "timed/*.sh")
 }
 
