@@ -1,4 +1,5 @@
 #!/bin/bash
+# Runs alone.
 # R3, R17 (promise 4): reads take at most 2 s if each guest has 4.2 MB/s "on the origins' links together". No fault is needed.
 # Six guests read at a site whose origin has 64 Mb/s. The other site's origin is unlimited, as near, and stays idle, while reads take about 4 s.
 # At 20 Mb/s or less, the hosts go round their own origin in time.

@@ -1,4 +1,5 @@
 #!/bin/bash
+# Runs alone.
 # M2, M6: --memory is the most that a node uses, apart from the kernel's buffers and guests' own. No fault is needed.
 # A node with --memory 256MiB has the 24 disks that it allows. Each vhost-user-blk guest fills eight queues of QEMU's default length with reads
 # of a cold image. The node's own anonymous memory reaches about 340 MiB. The guests are stand-ins that speak the protocol.
