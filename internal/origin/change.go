@@ -70,6 +70,8 @@ func (o *Origin) change(r *http.Request, asked catalog.Command) (catalog.Outcome
 		release, err = o.prepareTagging(ctx, *command.Tag)
 	case command.Remove != nil:
 		o.prepareRemoval(ctx, command.Remove)
+	case command.Sweep != nil && command.Sweep.Reading == nil: // a gc of 0.5.0 passes on no holds
+		command.Sweep.Reading = originapi.Reading(o.holds.readers(), command.Sweep.Grace)
 	}
 	if err != nil {
 		return catalog.Outcome{}, err

@@ -4,33 +4,21 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
-	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/retry"
 )
 
-const (
-	// finishPause is the wait before an image that was not whole is looked at again.
-	finishPause = 5 * time.Second
-	// warmSilence shows that no command waits for a warming, since one that does asks ten times a second.
-	warmSilence = 3 * time.Second
-)
+// finishPause is the wait before an image that was not whole is looked at again.
+const finishPause = 5 * time.Second
 
 // finishPublishes takes the remaining steps of each publish that was cut off after its name was bound.
 func (o *Origin) finishPublishes() {
 	due := map[string]time.Time{}
-	var warming sync.Map // the names for which finishWarming runs
 	o.every(lookPeriod, "finish a publish", func() (failures error) {
-		for _, record := range o.catalog.Warming() {
-			_, runs := warming.LoadOrStore(record.Name, nil)
-			if !runs {
-				o.tasks.Go(func() { o.finishWarming(record); warming.Delete(record.Name) })
-			}
-		}
+		o.finishWarmings()
 		before := due
 		due = map[string]time.Time{}
 		for _, record := range o.catalog.Unfinished() {
@@ -94,23 +82,6 @@ func (o *Origin) keepPromises(record store.Record, warm bool) error {
 		o.log.Info("finished a publish that had broken off", "image", record.Name, "tags", tags)
 	}
 	return err
-}
-
-// finishWarming returns once none of a safe image's tags waits for the hosts. While no command warms them, it does that itself.
-func (o *Origin) finishWarming(record store.Record) {
-	waits := func() bool { return len(o.catalog.Due(record.Name, true)) > 0 }
-	for pause := warmSilence; retry.Sleep(o.ctx, warmSilence) && waits(); {
-		if time.Since(o.roster.LastOrdered(record.Name)) < pause {
-			continue
-		}
-		warming, err := originapi.WarmOwnHosts(o.ctx, record, func(originapi.Warming) bool { return waits() }, o.roster.Warm)
-		if err == nil && warming.Succeeded() {
-			_ = o.keepPromises(record, true) // the origin's health tells why the log takes no entry
-		} else if err == nil && waits() {
-			o.log.Warn("a release's tags wait for hosts that have failed to warm it", "image", record.Name, "warm", warming.Warm, "failed", len(warming.Failed))
-			pause = min(2*pause, originapi.WarmTimeout)
-		}
-	}
 }
 
 // readWhole fails with store.ErrIncomplete unless the device has a sound copy of each of an image's pieces.

@@ -71,7 +71,7 @@ func (o *Origin) routes() http.Handler {
 	route(originapi.PathWho, answer(o.who), keys.Publisher)
 	route(originapi.PathMayForget, answer(o.mayForget), keys.Publisher)
 	route(originapi.PathForget, answer(o.forget), keys.Publisher)
-	route(originapi.PathWarm, answer(o.warm), keys.Publisher)
+	route(originapi.PathWarm, answer(o.warm), keys.Publisher, keys.Origin)
 	mux.Handle("/", o.guard(func(_ http.ResponseWriter, r *http.Request) error {
 		return refused("this origin does not know the request %.80q", r.URL.Path)
 	}, everyone))

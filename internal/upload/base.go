@@ -17,15 +17,15 @@ func (u *Upload) BuildOn(ctx context.Context, name string) (store.Record, error)
 		return named, unnamed
 	}
 	base, release, err := u.remaining().Hold(ctx, originapi.Hold{Name: name, Publishing: u.name})
-	if errors.Is(err, originapi.ErrRefused) { // the origins have yet to be upgraded
+	u.background.Go(func() {
+		<-u.ctx.Done()
+		release()
+	})
+	if errors.Is(err, originapi.ErrRefused) { // an origin has yet to be upgraded
 		return named, unnamed
 	} else if err != nil {
 		return base, err
 	}
 	u.base = cmp.Or(u.base, name)
-	u.background.Go(func() {
-		<-u.ctx.Done()
-		release()
-	})
 	return base, nil
 }

@@ -111,16 +111,35 @@ func (s *State) due(n Name, warm bool) (tags []string) {
 	return tags
 }
 
-// heir returns the newest image to which a tag is promised, or "".
-func (s *State) heir(tag string) string {
-	var heir store.Record
+// isPromised reports whether a publish may yet move a tag, if only one that still runs.
+func (s *State) isPromised(tag string) bool {
 	for _, name := range s.Names {
-		promised := slices.ContainsFunc(name.promises(), func(p Promise) bool { return p.Tag == tag })
-		if promised && s.awaitsTag(name, tag) && (heir.Name == "" || store.OldestFirst(heir, name.Record) < 0) {
-			heir = name.Record
+		if slices.ContainsFunc(name.promises(), func(p Promise) bool { return p.Tag == tag }) && s.awaitsTag(name, tag) {
+			return true
 		}
 	}
-	return heir.Name
+	return false
+}
+
+// heir returns the newest image whose promise of a tag stands, or the zero Name.
+func (s *State) heir(tag string) (heir Name) {
+	for _, name := range s.Names {
+		stands := slices.ContainsFunc(name.promises(), func(p Promise) bool { return p.Tag == tag && s.stands(name, p) })
+		if stands && (heir.Record.Name == "" || store.OldestFirst(heir.Record, name.Record) < 0) {
+			heir = name
+		}
+	}
+	return heir
+}
+
+// Outdated reports whether each tag that waits for an image to be warm is also due to a newer one that is safe.
+func (c *Catalog) Outdated(name string) bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return !slices.ContainsFunc(c.state.due(c.state.Names[name], true), func(tag string) bool {
+		heir := c.state.heir(tag)
+		return heir.Record.Name == name || heir.Pending != nil
+	})
 }
 
 // Due lists the tags that the origins must move to an image if its publishers are gone: those that wait for warm hosts, or the others.

@@ -91,3 +91,13 @@ func TestThePlanRetiresFreedImagesThatHaveNoSoundRecord(t *testing.T) {
 		t.Errorf("after the sweep, the plan retires %v", plan.Retire)
 	}
 }
+
+func TestAReaderThatASweepMissedCanHoldItsImageAgain(t *testing.T) {
+	f := newFarm(t)
+	f.do(binding("rc"))
+	f.do(removal("rc"))
+	f.expectFreed(0, "rc")
+	if record, err := f.Readable("rc", "", true); err != nil || record.Digest != recordOf("rc").Digest {
+		t.Errorf("it gets %+v, %v", record, err)
+	}
+}

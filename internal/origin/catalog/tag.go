@@ -99,15 +99,13 @@ func (s *State) tag(c Command, t Tagging) (_ []Tagged, err error) {
 	case t.Image.Name != "":
 		image, err = s.lookUp(t.Image.Name)
 		err = cmp.Or(err, t.Image.Check(image), s.checkSafe(image.Name))
-	case len(s.Tags[t.Tag]) == 0 && (!s.upgraded() || s.heir(t.Tag) == ""):
+	case len(s.Tags[t.Tag]) == 0 && (!s.upgraded() || !s.isPromised(t.Tag)):
 		err = fmt.Errorf("tag %s: %w", t.Tag, store.ErrNotFound)
 	}
 	if err := cmp.Or(s.checkMove(c, t.Tag, t.Image.Name), err); err != nil {
 		return nil, err
 	}
-	if t.Back {
-		s.noteRollback(t)
-	}
+	s.noteRollback(t)
 	return []Tagged{s.move(t.Tag, Move{Image: image.Name, At: c.At, Back: t.Back, Newest: s.Seq, Decision: s.History.Decided})}, nil
 }
 

@@ -73,10 +73,11 @@ func (s *State) repeats(t Tagging) bool {
 
 // repeatTagging answers a repeat. It fails if a publish has been promised the tag since, as it would once that has moved it.
 func (s *State) repeatTagging(c Command, t Tagging) ([]Tagged, error) {
-	if heir := s.heir(t.Tag); heir != "" && s.upgraded() {
+	if heir := s.heir(t.Tag).Record.Name; heir != "" && s.upgraded() {
 		return nil, fmt.Errorf("an earlier command has done that, and the publish of %s is now to move %s: see `swarmboot tags %[2]s`", heir, t.Tag)
 	} else if !s.overtaken(c, t.Tag) {
 		s.voidCommands(t.Tag)
+		s.noteRollback(t)
 	}
 	arrival, from := s.Tags[t.Tag].arrival()
 	return []Tagged{{Tag: t.Tag, Image: s.Names[arrival.Image].Record, Was: from, Repeat: true}}, nil
@@ -84,6 +85,9 @@ func (s *State) repeatTagging(c Command, t Tagging) ([]Tagged, error) {
 
 // noteRollback remembers a rollback that names no image, until it is acknowledged or one that does follows.
 func (s *State) noteRollback(t Tagging) {
+	if !t.Back {
+		return
+	}
 	s.turn(t.Tag, func(turn *Turn) {
 		turn.Unanswered = 0
 		if t.If.Name == "" && t.Answers {

@@ -101,3 +101,36 @@ func TestAConditionalMoveHasOneWinner(t *testing.T) {
 	f.expectFinalRefusal(f.begin(moveIf("rc3", "rc2")), "points at rc3")
 	f.expectTag("latest", "rc3")
 }
+
+func TestARepeatThatNamesItsImageSettlesARollback(t *testing.T) {
+	f := farmWithReleases(t, 2)
+	f.do(Command{Tag: &Tagging{Tag: "latest", Back: true, Answers: true}})
+	f.do(back("rc2"))
+	f.do(binding("rc3", "latest"))
+	f.do(back(""))
+	f.expectTag("latest", "rc1")
+}
+
+func warmRelease(name string, tags ...string) Command {
+	return Command{Bind: &Binding{Record: recordOf(name), Later: tags, Warm: true}}
+}
+
+func TestAVoidPromiseFailsNoRepeat(t *testing.T) {
+	f := farmWithReleases(t, 2)
+	f.do(warmRelease("rc3", "latest"))
+	f.expectFinalRefusal(f.begin(moveIf("rc2", "rc1")), "the publish of rc3")
+	f.do(binding("rc2", "latest"))
+	f.do(moveIf("rc2", "rc1"))
+}
+
+func TestAReleaseIsOutdatedOnceSafeOnesAwaitAllItsTags(t *testing.T) {
+	f := newFarm(t)
+	unfinished := warmRelease("rc3", "stable")
+	unfinished.Bind.Rereaders = 1
+	for i, c := range []Command{warmRelease("rc1", "latest", "stable"), warmRelease("rc2", "latest"), unfinished, binding("rc3"), removal("rc2")} {
+		f.do(c)
+		if got := f.Outdated("rc1"); got != (i == 3) {
+			t.Errorf("after command %d, it gives %v", i, got)
+		}
+	}
+}

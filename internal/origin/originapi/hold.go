@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http/httptrace"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,7 +29,7 @@ type Hold struct {
 	Name string `json:"name"`
 	// Publishing names the image that the client builds on this one. If that publish is unfinished, its base may have been removed.
 	Publishing string `json:"publishing,omitempty"`
-	// Again is set once an origin has granted the hold, after which the image may have been removed too.
+	// Again is set once the client has begun to read, after which the image may have been removed too.
 	Again bool `json:"again,omitempty"`
 }
 
@@ -59,12 +60,12 @@ type holding struct {
 	Hold
 	client  *Client
 	done    chan struct{} // closed at the release
-	granted atomic.Bool
+	begun   atomic.Bool
 	answers chan outcome[store.Record] // each origin's first
 }
 
 // Hold keeps an image from gc until release. It returns once one origin has granted that, since gc asks them all.
-// It fails with ErrRefused if they are of a release that has no holds.
+// It fails with ErrRefused if one is of a release that has no holds. It then asks on until release, since that may be upgraded.
 func (c *Client) Hold(ctx context.Context, hold Hold) (_ store.Record, release func(), _ error) {
 	requests, abandon := context.WithCancel(c.life)
 	h := &holding{Hold: hold, client: c, done: make(chan struct{}), answers: make(chan outcome[store.Record], len(c.origins))}
@@ -79,20 +80,22 @@ func (c *Client) Hold(ctx context.Context, hold Hold) (_ store.Record, release f
 		all.Wait()
 	})
 	record, err := h.await(ctx)
-	if err != nil {
+	if err == nil || errors.Is(err, ErrRefused) {
+		h.begun.Store(true)
+	} else {
 		release()
 	}
 	return record, release, err
 }
 
-// await returns the first grant or verdict.
+// await returns the first grant, verdict or refusal.
 func (h *holding) await(ctx context.Context) (_ store.Record, failures error) {
 	ctx, cancel := briefly(ctx)
 	defer cancel()
 	for range h.client.origins {
 		select {
 		case answer := <-h.answers:
-			if answer.err == nil || isVerdict(answer.err) {
+			if answer.err == nil || isVerdict(answer.err) || errors.Is(answer.err, ErrRefused) {
 				return answer.reply, answer.err
 			}
 			failures = errors.Join(failures, answer.err)
@@ -132,15 +135,22 @@ func (h *holding) request(ctx context.Context, origin string, granted func(store
 	context.AfterFunc(ctx, func() { body.Close() })
 	sender.Go(func() {
 		hold := h.Hold
-		hold.Again = h.granted.Load()
+		hold.Again = h.begun.Load()
 		_ = json.NewEncoder(pipe).Encode(hold) // the request reports any failure
+	})
+	var connected atomic.Bool
+	sender.Go(func() {
 		select {
 		case <-h.done:
 			pipe.Close()
+			if !connected.Load() { // the origin has no hold to end, and may never answer
+				cancel()
+			}
 		case <-ctx.Done():
 		}
 	})
-	reply, err := h.client.post(ctx, origin, PathHold, body)
+	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
+	reply, err := h.client.post(traced, origin, PathHold, body)
 	if err != nil {
 		return err
 	}
@@ -149,7 +159,6 @@ func (h *holding) request(ctx context.Context, origin string, granted func(store
 	if err := ReadMessages(reply, MaxMessage).Next(&record); err != nil {
 		return h.client.unreachable(origin, err)
 	}
-	h.granted.Store(true)
 	granted(record)
 	_, err = io.Copy(io.Discard, reply)
 	return err

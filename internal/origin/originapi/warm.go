@@ -98,10 +98,17 @@ type Warming struct {
 // Succeeded reports whether some hosts are up, and all of them are warm.
 func (w Warming) Succeeded() bool { return w.Done && w.Warm > 0 && len(w.Failed) == 0 }
 
-// WarmOwnHosts is Client.Warm for an origin, which passes the orders on by itself.
-func WarmOwnHosts(ctx context.Context, image store.Record, wait func(Warming) bool, pass func(WarmOrder) WarmProgress) (Warming, error) {
+// WarmAsOrigin is Client.Warm for an origin, which passes the orders on by itself, and through the others that answer.
+func WarmAsOrigin(ctx context.Context, image store.Record, wait func(Warming) bool, pass func(WarmOrder) WarmProgress, others map[string]*Client) (Warming, error) {
 	return warm(ctx, catalog.Ref{Name: image.Name, Digest: image.Digest.String()}, wait, func(order WarmOrder) (Warming, error) {
-		return sumUp(order, []outcome[WarmProgress]{{reply: pass(order)}})
+		replies, _ := AtOnce(slices.Collect(maps.Keys(others)), func(origin string) (WarmProgress, error) {
+			return ask[WarmProgress](ctx, others[origin], origin, PathWarm, order)
+		})
+		outcomes := []outcome[WarmProgress]{{reply: pass(order)}}
+		for _, reply := range replies {
+			outcomes = append(outcomes, outcome[WarmProgress]{reply: reply})
+		}
+		return sumUp(order, outcomes)
 	})
 }
 

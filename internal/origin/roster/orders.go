@@ -54,18 +54,6 @@ func (r *Roster) HasOrder(id string) bool {
 	return slices.ContainsFunc(r.orders, func(known order) bool { return known.ID == id })
 }
 
-// LastOrdered is when an order to warm an image was last given or repeated, and zero if none is remembered.
-func (r *Roster) LastOrdered(image string) time.Time {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, o := range slices.Backward(r.orders) {
-		if o.Image.Name == image {
-			return o.asked
-		}
-	}
-	return time.Time{}
-}
-
 // displaced reports whether a host in service has forgotten an order for later ones. It needs mu.
 func (r *Roster) displaced(id string) bool {
 	for _, e := range r.hosts {
