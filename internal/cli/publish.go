@@ -18,7 +18,7 @@ import (
 )
 
 type publishCommand struct {
-	Image string `arg:"" help:"A disk image, perhaps packed or in a tar or zip archive: a file, a URL (https, or http with --sha256), oci://REGISTRY/REPOSITORY:TAG, a block device, or - for standard input."`
+	Image string `arg:"" help:"A disk image, perhaps packed or in a tar or zip archive: a file, a URL (https, or http with a checksum), oci://REGISTRY/REPOSITORY:TAG, a block device, or - for standard input."`
 	releaseFlags
 
 	Format publish.Format `env:"SWARMBOOT_IMAGE_FORMAT" config:"table" placeholder:"FORMAT" help:"How the file holds its disk: raw, qcow2, vmdk, vhd, vhdx or vdi. A file of another format is refused, and so is one that is in doubt without this."`
@@ -29,7 +29,7 @@ type publishCommand struct {
 	Parent   string          `placeholder:"NAME" help:"The image whose boots predict this one's (default: the one that it shares most with)."`
 	SHA256   *piece.Name     `name:"sha256" env:"SWARMBOOT_SHA256" placeholder:"HEX" help:"Refuse the input file unless it has this checksum."`
 	SHA512   *publish.SHA512 `name:"sha512" env:"SWARMBOOT_SHA512" placeholder:"HEX" help:"Like --sha256, for a SHA-512."`
-	Size     *config.Size    `placeholder:"SIZE" help:"Refuse a disk of any other size. A pipe needs this or --sha256, unless its content states its length."`
+	Size     *config.Size    `placeholder:"SIZE" help:"Refuse a disk of any other size. A pipe needs this or a checksum, unless its content states its length."`
 	// FollowBacking publishes an overlay without flattening it first. It is off because an image can name any local file as its
 	// backing file, and so have that published. Turn it on for images of your own build. See journal/reading-images.md.
 	FollowBacking bool `xor:"backing" help:"Read the backing files and extents that an image names."`

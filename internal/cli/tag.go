@@ -21,7 +21,7 @@ import (
 type quorumFlag struct {
 	// MinOrigins lets a release go on while an origin is down. It is off because the image then has fewer copies until that origin
 	// catches up. Set it while an origin is being repaired. See journal/catalogue.md.
-	MinOrigins *int `placeholder:"N" help:"Go on if this many origins take the image; the rest catch up. A farm of two origins needs a witness for that (default: every origin, and one for a tag)."`
+	MinOrigins *int `placeholder:"N" help:"Go on if this many origins take the image; the rest catch up. This counts copies. The change still needs a majority of the votes, so a farm of two origins needs a witness (default: every origin, and one for a tag)."`
 }
 
 // least is 0 for every origin.
