@@ -147,6 +147,7 @@ func (m model) detach(actor int, r nodeapi.Detach) (model, nodeapi.Code) {
 	case !r.Force && (d.client || d.phase == running && !ownJob && !r.Keep):
 		return m, nodeapi.InUse
 	case r.Keep:
+		m = m.asLeft()
 		if d.unclaimed() {
 			m.disk.lengthenTTL(d.whenKept)
 		}
@@ -155,7 +156,7 @@ func (m model) detach(actor int, r nodeapi.Detach) (model, nodeapi.Code) {
 	case !r.Discard && d.unclaimed():
 		return m.keepAgain(), ""
 	default:
-		return m.leave(!r.Discard && d.phase == running && m.found.phase != absent), ""
+		return m.asLeft().leave(!r.Discard && d.phase == running && m.found.phase != absent), ""
 	}
 }
 
@@ -192,11 +193,20 @@ func (m model) jobEnds(actor int, outcome nodeapi.Outcome) model {
 		m.disk.content, m.disk.client = d.content, d.client && m.found.phase == attached
 		return m
 	default:
-		if m.found.phase != absent && !d.wrote {
-			m.disk.lengthenTTL(m.found.modelTTL)
-		}
-		return m.leave(m.found.phase != absent || keptForFailure)
+		return m.asLeft().leave(m.found.phase != absent || keptForFailure)
 	}
+}
+
+// asLeft gives a disk at least the life that it had before a job that has written nothing.
+func (m model) asLeft() model {
+	if m.disk.phase == running && m.found.phase != absent && !m.disk.wrote {
+		before := m.found.modelTTL
+		if m.found.phase == attached && !before.ttlChosen && m.disk.content != (contents{}) {
+			before.ttl = 0
+		}
+		m.disk.lengthenTTL(before)
+	}
+	return m
 }
 
 func (m model) leave(keep bool) model {

@@ -175,14 +175,14 @@ func Detach(d *Disk, r nodeapi.Detach, caller nodeapi.Caller) (step Step, err er
 	case d.Unclaimed: // the caller may be cleaning up after a resume that failed
 		step = d.KeepAgain()
 	default:
-		step = d.end()
+		step = d.asLeft().end()
 	}
 	step.IfUnused = !r.Force
 	return step, nil
 }
 
 func (d *Disk) keepAsAsked(r nodeapi.Detach, caller nodeapi.Caller) Step {
-	next := d.State
+	next := d.asLeft()
 	if d.Unclaimed && d.KeptTTL != nil { // the resume may have failed
 		next = next.withLongerTTL(*d.KeptTTL, d.KeptTTLFrom)
 	}
@@ -196,6 +196,18 @@ func (d *Disk) keepAsAsked(r nodeapi.Detach, caller nodeapi.Caller) Step {
 	step := next.keep(r.Force && d.InUse || d.InDoubt)
 	step.IfUnused = !r.Force && !d.Kept
 	return step
+}
+
+// asLeft is the state from which a tenancy ends. A job that resumed the disk and wrote nothing has not brought its expiry forward.
+func (d *Disk) asLeft() State {
+	switch found := d.found(); {
+	case found == nil || d.WrittenInTenancy:
+		return d.State
+	case found.TTLFrom == Default && !found.Kept && (d.Written || d.Refused != nil): // the default spared it, and would not once it is kept
+		return d.withLongerTTL(0, Default)
+	default:
+		return d.withLongerTTL(found.TTL, found.TTLFrom)
+	}
 }
 
 // release ends a job's hold on its kept disk.
@@ -214,11 +226,8 @@ func (d *Disk) release(r nodeapi.Detach) Step {
 // JobEnded decides what becomes of a job's disk. A job deletes only a disk that it made. A process that it left behind loses the
 // disk, unless the job leaves that attached, as it found it.
 func (d *Disk) JobEnded(outcome nodeapi.Outcome) Step {
-	s, found := d.State, d.Job.Found
+	s, found := d.asLeft(), d.Job.Found
 	untouched := found != nil && !d.WrittenInTenancy
-	if untouched {
-		s = s.withLongerTTL(found.TTL, found.TTLFrom)
-	}
 	switch {
 	case outcome == nodeapi.JobNotStarted && found != nil:
 		return change(*found)
