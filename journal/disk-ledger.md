@@ -27,7 +27,8 @@ The last costs the other jobs of that host their commit too. Their disks are kep
 The node cannot see a request that fails inside a hypervisor. QEMU with no `reconnect-delay` fails requests while the node is away,
 and then reconnects like one that waited. So coming back is not enough, and the node also reads the client's arguments, as `run`
 did. The ledger lists the cut-off clients from the node's start, and a client is taken off only by coming back. Noting one at its
-death would leave a gap between the loss of its marker and the note.
+death would leave a gap between the loss of its marker and the note. A wait is counted from
+[the first restart that the client missed](bugs/N1805-second-restart-hides-failed-writes.md).
 
 A program that cannot connect at all while the node is away leaves no trace. It knows that it has no disk, and its exit code says so.
 
@@ -35,3 +36,4 @@ A program that cannot connect at all while the node is away leaves no trace. It 
 
 The disk still lacks the writes that failed, so the trouble stays and `--commit` refuses it. The way out is a plain `commit`, which
 warns. The next job does not log the old trouble, since that line sends a job to another host.
+A disk that an earlier release made [has no word](bugs/N1802-upgrade-vouches-for-broken-disk.md), and is refused in the same way.

@@ -135,7 +135,7 @@ func (t *Table) create(ctx context.Context, wanted []wantedDisk, a nodeapi.Attac
 		return nil, err
 	}
 	defer unhold()
-	record := records.VM{Name: a.VM, State: step.Next, ReadOnly: a.ReadOnly, OverlayLimit: a.OverlayLimit, Owner: a.Owner, Attached: a.Asked}
+	record := records.VM{Name: a.VM, State: step.Next, ReadOnly: a.ReadOnly, OverlayLimit: a.OverlayLimit, Owner: a.Owner, Attached: a.Asked, Ledgered: true}
 	record.User = new(nodeapi.CallerOf(ctx).UID)
 	disks, images, release, err := t.bind(ctx, wanted, a)
 	defer release() // by then the VM is in the table, so the host's reports protect its images

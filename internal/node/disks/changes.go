@@ -58,7 +58,11 @@ func (t *Table) Changes(caller context.Context, c nodeapi.Compare) (nodeapi.Chan
 		found := comparison{ctx: caller, clients: v.clients, images: t.boots.Images, vm: c.VM, disk: slots.NewDisk(v.disk, slot, disk.Size), revision: v.disk.Revision(), reads: v.boot.Commit}
 		found.image.Digest, found.image.Size = disk.Digest, disk.ImageSize
 		found.blank = disk.Blank()
-		return nodeapi.Changes{Disk: t.describe(v), Revision: found.revision, Kept: found.kept, Data: found.data}, nil
+		out = nodeapi.Changes{Disk: t.describe(v), Revision: found.revision, Kept: found.kept, Data: found.data}
+		if !v.record.Ledgered {
+			out.Disk.Trouble = append(out.Disk.Trouble, beforeLedgers)
+		}
+		return out, nil
 	})
 }
 

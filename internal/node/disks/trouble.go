@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -19,6 +20,9 @@ import (
 
 // longestRedial is the longest pause between QEMU's attempts to reconnect. It doubles up to that, from a second.
 const longestRedial = 16 * time.Second
+
+// beforeLedgers is told only to a commit, since it is no sign that the host has failed.
+var beforeLedgers = nodeapi.Trouble{Kind: nodeapi.Unknown, Earlier: true, Message: "it was made by a release before 0.6.0, which kept no record of failed requests"}
 
 // trouble lists how the host has failed the VM's guests. It is never nil, so that JSON shows a list.
 func (v *vm) trouble(activity originapi.VM) []nodeapi.Trouble {
@@ -106,7 +110,7 @@ func (t *Table) owesTrouble() bool {
 // noteRestart notes what the last run's end may have done to a disk's guests. It must come before their markers are pruned.
 func (t *Table) noteRestart(v *vm) {
 	if !v.record.Kept {
-		v.ledger.Await(v.clients.Stranded())
+		v.ledger.Await(v.clients.Stranded(), later(t.last.ended, v.record.Since()))
 	}
 	if !t.last.notedAllTrouble && (!v.record.Kept || v.record.OwesTrouble) {
 		v.ledger.Note(nodeapi.Trouble{Kind: nodeapi.Unknown, Message: "the node's last run left no sign that it had noted every request that failed"})
@@ -120,11 +124,17 @@ type notingPass struct {
 	arrived, writes func()
 }
 
-func (t *Table) noting(pass device.Pass, v *vm, guest process.ID, away time.Duration) device.Pass {
+func (t *Table) noting(pass device.Pass, v *vm, peer net.Conn, guest process.ID, away time.Duration) device.Pass {
 	latest := func() *vm { return cmp.Or(t.vmNamed(v.record.Name), v) }
 	waited := func() bool {
-		disk := t.withSockets(nodeapi.Disk{Disks: make([]nodeapi.NamedDisk, len(v.record.Disks))}, v.record)
-		return disk.IsAwaitedBy(guest.Arguments(), away+min(away+time.Second, longestRedial))
+		disk := nodeapi.Disk{VM: v.record.Name}
+		for _, d := range v.record.Disks {
+			disk.Disks = append(disk.Disks, nodeapi.NamedDisk{Name: d.Name})
+		}
+		disk = t.withSockets(disk, v.record)
+		arguments, wait := guest.Arguments(), away+min(away+time.Second, longestRedial)
+		linked := v.record.Fence != process.Moment{}
+		return disk.IsAwaitedBy(arguments, wait) || linked && disk.IsAwaitedThroughLinksBy(arguments, peer.LocalAddr().String(), wait)
 	}
 	return notingPass{pass, func() {
 		v.ledger.Arrived(guest, waited)

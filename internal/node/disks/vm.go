@@ -198,7 +198,7 @@ func (t *Table) serve(v *vm, b *boot.Boot) (*vm, error) {
 			b.Meter.AddDrop(cause, served)
 		}
 	}
-	away := time.Since(later(t.last.ended, record.Since())) // the longest for which a guest can have done without the disk
+	away := time.Since(v.ledger.AwaitedSince()) // the longest for which a guest can have done without the disk
 	var devices []*device.Device
 	for slot, d := range record.All() {
 		admit := func(ctx context.Context, peer net.Conn) (device.Pass, error) {
@@ -253,7 +253,7 @@ func (t *Table) admit(ctx context.Context, v *vm, slot int, peer net.Conn, meter
 	if err != nil {
 		return nil, err
 	}
-	return t.noting(pass, v, caller.Process, away), nil
+	return t.noting(pass, v, peer, caller.Process, away), nil
 }
 
 // checkFence refuses a process that started before the disk's fence, unless it is already a client.

@@ -27,6 +27,7 @@ const version = 1
 type entries struct {
 	Trouble []nodeapi.Trouble `json:"trouble,omitempty"` // the first of each kind
 	Awaited []process.ID      `json:"awaited,omitempty"` // guests that lost the node, and have not come back
+	Since   time.Time         `json:"since,omitzero"`    // when the first of them lost it
 	Written Tenancy           `json:"written,omitzero"`  // the latest in which a guest wrote
 }
 
@@ -87,17 +88,23 @@ func (l *Ledger) Note(t nodeapi.Trouble) {
 	}
 }
 
-// Await notes guests that have lost the node.
-func (l *Ledger) Await(guests []process.ID) {
+// Await notes guests that have lost the node, at that time or later.
+func (l *Ledger) Await(guests []process.ID, since time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, guest := range guests {
+		if len(l.entries.Awaited) == 0 {
+			l.entries.Since = since
+		}
 		if !slices.ContainsFunc(l.entries.Awaited, guest.Is) {
 			l.entries.Awaited = append(slices.Clip(l.entries.Awaited), guest)
 			l.changed(true)
 		}
 	}
 }
+
+// AwaitedSince is the earliest time at which an awaited guest can have lost the node. That may be several restarts ago.
+func (l *Ledger) AwaitedSince() time.Time { return l.read().Since }
 
 // Arrived notes a connection. If its guest was awaited, waited says whether that has held its requests back meanwhile, and not failed them.
 func (l *Ledger) Arrived(guest process.ID, waited func() bool) {

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/process"
@@ -30,7 +31,7 @@ func TestAGuestThatLostItsNodeIsTroubleUnlessItWaited(t *testing.T) {
 			must.Do(l.Save())
 			l = Open(l.disk, l.path)
 		}
-		l.Await([]process.ID{c.guest})
+		l.Await([]process.ID{c.guest}, time.Now())
 		restart()
 		if c.returns {
 			l.Arrived(c.guest, func() bool { return c.waited })
@@ -39,6 +40,21 @@ func TestAGuestThatLostItsNodeIsTroubleUnlessItWaited(t *testing.T) {
 		if got := l.Trouble(!c.kept); (len(got) > 0) != c.trouble {
 			t.Errorf("%s: the trouble is %v", name, got)
 		}
+	}
+}
+
+func TestAGuestsWaitRunsFromTheFirstRestartThatItMissed(t *testing.T) {
+	guest, path := process.Of(os.Getpid()), filepath.Join(t.TempDir(), "ledger")
+	for restart, want := range []int64{0, 0, 2} {
+		l := Open(vfs.OS, path)
+		l.Await([]process.ID{guest}, time.Unix(int64(restart), 0))
+		if got := l.AwaitedSince().Unix(); got != want {
+			t.Errorf("at restart %d the guest is awaited since restart %d", restart, got)
+		}
+		if restart == 1 {
+			l.Arrived(guest, func() bool { return true })
+		}
+		must.Do(l.Save())
 	}
 }
 

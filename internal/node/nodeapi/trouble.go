@@ -40,7 +40,19 @@ func NamesSocket(text, socket string) bool {
 	return socket != "" && strings.Contains(text, filepath.Base(socket))
 }
 
-var reconnectDelay = lazy.Regexp(`reconnect-delay\W+(\d+)`)
+var (
+	reconnectDelay = lazy.Regexp(`reconnect-delay\W+(\d+)`)
+	exportOption   = lazy.Regexp(`export(?:=|"\s*:\s*")([\w.-]+)`)
+)
+
+// waitsFor reports whether an argument has NBD requests wait for so long. One delay may override another, so the shortest counts.
+func waitsFor(argument string, away time.Duration) bool {
+	delays := reconnectDelay().FindAllStringSubmatch(argument, -1)
+	return delays != nil && !slices.ContainsFunc(delays, func(delay []string) bool {
+		seconds, _ := strconv.ParseFloat(delay[1], 64) // it is all digits
+		return seconds <= away.Seconds()
+	})
+}
 
 // IsAwaitedBy reports whether a client's arguments show that its requests to each of the disks outlast so long a break.
 // Nothing else does: one that fails them until it has reconnected looks the same to the node.
@@ -48,11 +60,7 @@ func (d Disk) IsAwaitedBy(arguments []string, away time.Duration) bool {
 	named := false
 	for _, one := range d.All() {
 		waits := slices.ContainsFunc(arguments, func(argument string) bool {
-			if delay := reconnectDelay().FindStringSubmatch(argument); delay != nil && NamesSocket(argument, one.Socket) {
-				seconds, _ := strconv.ParseFloat(delay[1], 64) // it is all digits
-				return seconds > away.Seconds()
-			}
-			return NamesSocket(argument, one.VhostUser)
+			return NamesSocket(argument, one.Socket) && waitsFor(argument, away) || NamesSocket(argument, one.VhostUser)
 		})
 		if !waits && slices.ContainsFunc(arguments, func(argument string) bool { return NamesSocket(argument, one.Socket) }) {
 			return false
@@ -60,4 +68,22 @@ func (d Disk) IsAwaitedBy(arguments []string, away time.Duration) bool {
 		named = named || waits
 	}
 	return named
+}
+
+// IsAwaitedThroughLinksBy is IsAwaitedBy for a client that names only links to the sockets, and has reached the given one.
+// A VM's links all lead to one protocol. A vhost-user client never fails a request, and an NBD client names each disk by its export.
+func (d Disk) IsAwaitedThroughLinksBy(arguments []string, reached string, away time.Duration) bool {
+	if slices.ContainsFunc(d.All(), func(one NamedDisk) bool { return NamesSocket(reached, one.VhostUser) }) {
+		return true
+	}
+	for _, export := range d.Exports() {
+		waits := slices.ContainsFunc(arguments, func(argument string) bool {
+			named := exportOption().FindStringSubmatch(argument)
+			return named != nil && named[1] == export.Name && waitsFor(argument, away)
+		})
+		if !waits {
+			return false
+		}
+	}
+	return true
 }

@@ -37,6 +37,8 @@ type VM struct {
 	User         *int           `json:"user,omitempty"` // who made it; nil if an earlier release did not record that
 	Attached     time.Time      `json:"attached"`
 	Disks        []Disk         `json:"disks,omitempty"` // after the first
+	// Ledgered says that its trouble has been saved since it was made. Releases before 0.6.0 saved none.
+	Ledgered bool `json:"ledgered,omitempty"`
 	// OwesTrouble says that the disk was kept while its ledger had trouble that was not saved.
 	OwesTrouble bool `json:"owes_trouble,omitempty"`
 	life.State
