@@ -71,8 +71,14 @@ type serveFilesCommand struct {
 
 func (c *serveFilesCommand) Run(e *env) error {
 	takeName(serveFilesVerb)
-	ctx, stop := context.WithCancel(e.ctx)
+	ctx, stop := context.WithCancel(context.WithoutCancel(e.ctx))
 	defer stop()
+	defer context.AfterFunc(e.ctx, func() {
+		if isFileServer(process.Of(os.Getppid())) { // Whether a signal ends the files is for the holder to say, while there is one.
+			os.Exit(0)
+		}
+		stop()
+	})()
 	go func() {
 		for job := process.Of(c.EndsWith); c.EndsWith != 0 && retry.Sleep(ctx, lookEvery/5); {
 			if !job.Alive() {

@@ -101,6 +101,9 @@ func (s *Session) Check(r Request) (code syscall.Errno, why string) {
 	case op.modifies && s.config.ReadOnly:
 		return syscall.EPERM, "the disk is read-only"
 	case r.Length == 0:
+		if r.Op == Zero { // This is how a client becomes the writer without changing the disk.
+			_ = s.pass.Claim() // a refusal counts only at its next write
+		}
 		return syscall.EINVAL, "the range is empty"
 	case r.Offset > s.size || r.Length > s.size-r.Offset:
 		return op.pastEnd, "the range goes past the end of the disk"

@@ -17,7 +17,8 @@ import (
 )
 
 var (
-	manifestLine       = lazy.Regexp(`^(SHA1|SHA256|SHA512) *\((.+)\) *= *((?:[0-9a-fA-F]{2})+)$`)
+	manifestLine       = lazy.Regexp(`(?i)^(SHA1|SHA256|SHA512) *\((.+)\) *= *((?:[0-9a-fA-F]{2})+)$`)
+	xmlDeclaration     = lazy.Regexp(`<\?xml[^>]*>`)
 	manifestAlgorithms = map[string]crypto.Hash{"SHA1": crypto.SHA1, "SHA256": crypto.SHA256, "SHA512": crypto.SHA512}
 )
 
@@ -69,20 +70,20 @@ func (a *appliance) watch(next archiveReader) archiveReader {
 			return file, err
 		}
 		file.content = io.MultiReader(bytes.NewReader(text), file.content)
-		return file, learn(name, text)
+		return file, learn(name, narrow(text))
 	}
 }
 
 func (a *appliance) readManifest(name string, text []byte) error {
 	for line := range strings.Lines(string(text)) {
-		line = strings.Trim(line, "\ufeff \t\r\n")
+		line = strings.Trim(line, " \t\r\n\x00")
 		if rest, found := strings.CutPrefix(line, "SHA2-"); found { // as OpenSSL 3 writes it
 			line = "SHA" + rest
 		}
 		if fields := manifestLine().FindStringSubmatch(line); fields != nil {
 			file := memberPath(path.Dir(name), fields[2])
 			want, _ := hex.DecodeString(fields[3]) // The pattern allows nothing else.
-			a.sums[file], a.listed = &checksum{manifestAlgorithms[fields[1]], want}, append(a.listed, file)
+			a.sums[file], a.listed = &checksum{manifestAlgorithms[strings.ToUpper(fields[1])], want}, append(a.listed, file)
 		} else if line != "" && a.likely {
 			return fmt.Errorf("its manifest %s has the line %.40q, which is damaged or no checksum that is known here", printable(name), line)
 		}
@@ -100,11 +101,17 @@ func (a *appliance) readDescription(name string, text []byte) error {
 			Parent string `xml:"parentRef,attr"`
 		} `xml:"DiskSection>Disk"`
 	}
-	_ = xml.Unmarshal(text, &description) // These parts come first, and the disk does not depend on the rest.
+	// The decoder gives up at any other encoding than UTF-8. Bytes of another become "%", so that such names are not looked for.
+	decoder := xml.NewDecoder(bytes.NewReader(bytes.ToValidUTF8(xmlDeclaration().ReplaceAll(text, nil), []byte("%"))))
+	decoder.Strict = false
+	_ = decoder.Decode(&description) // These parts come first, and the disk does not depend on the rest.
 	for _, file := range description.Files {
-		if file.ChunkSize != "" {
+		switch {
+		case file.ChunkSize != "":
 			return fmt.Errorf("it is an appliance that keeps %s in chunks: unpack it, and join them in order", printable(file.Name))
-		} else if !strings.Contains(file.Name, "%") { // Programs differ on whether the file's own name has such escapes.
+		case strings.Contains(file.Name, "://"):
+			return fmt.Errorf("it is an appliance that keeps %s elsewhere, which may be its disk: %s", printable(WithoutSecrets(file.Name)), unpack)
+		case !strings.Contains(file.Name, "%"): // Programs differ on whether the file's own name has such escapes.
 			a.listed = append(a.listed, memberPath(path.Dir(name), file.Name))
 		}
 	}

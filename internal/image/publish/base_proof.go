@@ -31,7 +31,7 @@ func (in *input) proveBase(ctx context.Context, overlay *layer, h qcow2Header, b
 		if strings.Contains(filepath.Base(h.backingName), pin) {
 			return nil
 		}
-		return fmt.Errorf("%s, which is not at hand, so nothing shows that it is %s. Put that file in its place. "+
+		return fmt.Errorf("%s, which is not at hand, so nothing shows that it is %s. Put that file in its place, and give the overlay as a plain local file. "+
 			"Or, where the overlay is built, record the digest that publishing that file printed: `qemu-img rebase -u -F raw -b NAME@DIGEST OVERLAY`", subject, base.Name)
 	}
 

@@ -181,9 +181,11 @@ func TestAnApplianceMustAgreeWithItsOwnManifestAndDescription(t *testing.T) {
 	mustFail(t, box(raw, manifestOf(crypto.SHA256, raw)), "comes too late")
 	for want, text := range map[string]string{
 		"lists the file root.vmdk": `<References><File ovf:href="root.vmdk"/></References>`,
+		"elsewhere":                `<References><File ovf:href="https://example.com/root.vmdk"/></References>`,
 		"in chunks":                `<References><File ovf:href="vm.vmdk" ovf:chunkSize="4096"/></References>`,
 		"changes to a parent":      `<DiskSection><Disk ovf:parentRef="base"/></DiskSection>`,
 	} {
 		mustFail(t, box(member{"vm.ovf", []byte(`<Envelope xmlns:ovf="urn:ovf">` + text + `</Envelope>`)}, disk), want)
+		mustFail(t, box(member{"vm.ovf", []byte("<?xml version='1.0' encoding='ISO-8859-1'?><Envelope>\xe9" + text + "</Envelope>")}, disk), want)
 	}
 }

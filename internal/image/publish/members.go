@@ -86,7 +86,7 @@ func (s *diskSearch) rival(ctx context.Context, disk archivedFile) (archivedFile
 	}
 	for _, file := range s.companions {
 		target, inside := s.resolve(memberPath(file.name))
-		if isBootFile(file.name) || target == memberPath(disk.name) {
+		if isBootFile(file.name) || target == memberPath(disk.name) || file.link != "" && s.isFolder(target, disk) {
 			continue
 		}
 		// A large file may be a disk of a kind that nothing here knows. An empty one, or a link, may be what is left of the disk.
@@ -95,6 +95,12 @@ func (s *diskSearch) rival(ctx context.Context, disk archivedFile) (archivedFile
 		}
 	}
 	return other, nil
+}
+
+// isFolder reports whether the disk or a companion lies under a path.
+func (s *diskSearch) isFolder(name string, disk archivedFile) bool {
+	holds := func(file archivedFile) bool { return strings.HasPrefix(memberPath(file.name), name+"/") }
+	return name == "." || holds(disk) || slices.ContainsFunc(s.companions, holds)
 }
 
 // resolve follows links, and reports whether they end at a companion.

@@ -41,6 +41,6 @@ func TestASeedIsNotPublishedInPlaceOfADiskThatIsMissing(t *testing.T) {
 	mustFail(t, Config{Path: saveAs(t, "vm.tar", tarOf(seed, member{"initrd", content(2, 3<<20)}, member{"root", content(3, 2<<20)}))}, "both seed.img and root")
 
 	folder := filepath.Dir(writeSparse(t, root.data))
-	must.Pass(t, os.Symlink("image", folder+"/latest.raw"), os.Link(folder+"/image", folder+"/same.raw"))
+	must.Pass(t, os.Symlink("image", folder+"/latest.raw"), os.Link(folder+"/image", folder+"/same.raw"), os.Symlink(".", folder+"/here"))
 	mustDownload(t, Config{Path: saveAs(t, "vm.tar", pack(t, "tar -cf - -C "+folder+" .", nil))}, root.data)
 }

@@ -23,6 +23,9 @@ type connection struct {
 	// setPipeline is given a second connection that lasts no longer than the client, and then nil.
 	setPipeline func(*nbd.Pipeline)
 
+	// reclaim is set if a writer's handles were inherited. The node knows the writer by its process, which has changed.
+	reclaim bool
+
 	waiting *waiting
 	cutOff  atomic.Bool // the node has dropped it, and it has not hung up since
 	opens   atomic.Int64
@@ -73,6 +76,9 @@ func (c *connection) maintain(ctx context.Context, takenOver bool, giveUp func()
 			}
 			retry.Sleep(ctx, redialEvery)
 			continue
+		}
+		if takenOver && c.reclaim {
+			client.Claim()
 		}
 		takenOver = false
 		pipeline, _ := nbd.DialPipeline(ctx, c.uri) // without it, the client takes every request

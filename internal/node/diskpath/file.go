@@ -25,6 +25,7 @@ type file struct {
 
 	mu         sync.Mutex
 	attributes fuse.Attr
+	access     *os.File // a copy of attributes, for the server's successor
 }
 
 func newFile(f File, node *connection, handles *handles, refused func(error)) *file {
@@ -47,6 +48,12 @@ func newFile(f File, node *connection, handles *handles, refused func(error)) *f
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), node: node, handles: handles, refused: refused,
 		size: f.Size, readOnly: f.ReadOnly, attributes: attributes,
 	}
+}
+
+// inheritAttributes takes the attributes that an earlier server was given, and keeps later ones in the same place.
+func (f *file) inheritAttributes(access *os.File) {
+	f.access = access
+	_, _ = access.ReadAt(bytesOf(&f.attributes), 0) // it is in memory, and empty until they change
 }
 
 func (f *file) GetAttr(_ <-chan struct{}, _ *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
@@ -72,7 +79,11 @@ func (f *file) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut)
 	}
 	out.Attr = f.attributes
 	out.SetTimeout(time.Hour)
-	return fuse.OK
+	if in.Valid == 0 {
+		return fuse.OK
+	}
+	_, err := f.access.WriteAt(bytesOf(&f.attributes), 0)
+	return fuse.ToStatus(err)
 }
 
 func (f *file) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {

@@ -8,24 +8,29 @@ import (
 	"os/exec"
 	"slices"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 )
 
-// mounted is a file with the two descriptors that its servers inherit.
+// mounted is a file with the descriptors that its servers inherit.
 type mounted struct {
 	File
 	device  *os.File // of /dev/fuse; the mount works for as long as any process has it open
 	handles *os.File
+	access  *os.File // in memory: the file's mode and owner, once they have been changed
 }
 
 // inherited returns a server's nth file.
 func inherited(f File, n int) mounted {
-	first := uintptr(3 + 2*n)
-	return mounted{f, os.NewFile(first, "/dev/fuse"), os.NewFile(first+1, "handles")}
+	first := uintptr(3 + 3*n)
+	return mounted{f, os.NewFile(first, "/dev/fuse"), os.NewFile(first+1, "handles"), os.NewFile(first+2, "access")}
 }
+
+// Go's runtime exits with crashed. Two crashes within crashesApart may come of one request, which would end every successor too.
+const crashed, crashesApart = 2, 10 * time.Second
 
 // Hold mounts a VM's files, all or none, and calls ready. It keeps a server running, which is a process that calls Serve with the same files.
 // It removes them when ctx ends, or if a server fails and no other can take over.
@@ -38,8 +43,9 @@ func Hold(ctx context.Context, files []File, server func() *exec.Cmd, ready func
 		if err := locked(ctx, f.Path, func() (err error) { m, err = f.mount(); return err }); err != nil {
 			return err
 		}
-		all, descriptors = append(all, m), append(descriptors, m.device, m.handles)
+		all, descriptors = append(all, m), append(descriptors, m.device, m.handles, m.access)
 	}
+	var lastCrash time.Time
 	for {
 		cmd := server()
 		cmd.ExtraFiles = descriptors
@@ -51,7 +57,11 @@ func Hold(ctx context.Context, files []File, server func() *exec.Cmd, ready func
 		stop := context.AfterFunc(ctx, func() { _ = cmd.Process.Signal(syscall.SIGTERM) }) // it may have ended
 		err := cmd.Wait()
 		stop()
-		if ctx.Err() != nil || cmd.ProcessState.ExitCode() > 0 || !slices.ContainsFunc(all, mounted.inPlace) {
+		failed := cmd.ProcessState.ExitCode() > 0
+		if cmd.ProcessState.ExitCode() == crashed {
+			failed, lastCrash = time.Since(lastCrash) < crashesApart, time.Now()
+		}
+		if ctx.Err() != nil || failed || !slices.ContainsFunc(all, mounted.inPlace) {
 			return err
 		}
 		for _, m := range all {
@@ -74,6 +84,10 @@ func (f File) mount() (mounted, error) {
 	if err != nil {
 		return mounted{}, err
 	}
+	access, err := newTable()
+	if err != nil {
+		return mounted{}, err
+	}
 	if err := vacate(f.Path, f.Socket); err != nil {
 		return mounted{}, err
 	}
@@ -84,12 +98,12 @@ func (f File) mount() (mounted, error) {
 	if err != nil {
 		return mounted{}, errors.Join(fmt.Errorf("mounting %s: %w", f.Path, err), vacate(f.Path, f.Socket))
 	}
-	return mounted{f, os.NewFile(uintptr(device), "/dev/fuse"), table}, nil
+	return mounted{f, os.NewFile(uintptr(device), "/dev/fuse"), table, access}, nil
 }
 
 func newTable() (*os.File, error) {
-	table, err := unix.MemfdCreate("handles", unix.MFD_CLOEXEC)
-	return os.NewFile(uintptr(table), "handles"), os.NewSyscallError("memfd_create", err)
+	table, err := unix.MemfdCreate("table", unix.MFD_CLOEXEC)
+	return os.NewFile(uintptr(table), "table"), os.NewSyscallError("memfd_create", err)
 }
 
 // The kernel's number for the notice that resend gives, and the bit that it then sets in each request's ID.

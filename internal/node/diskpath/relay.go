@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"unsafe"
 
@@ -54,7 +55,10 @@ func newRelay(ctx context.Context, m mounted, refused func(error), giveUp func()
 	r := &relay{device: int(m.device.Fd()), file: m, handles: handles}
 	r.node = newConnection(ctx, m.File, r.setPipeline)
 	r.node.countOpens(open)
-	r.protocol = fuse.NewProtocolServer(newFile(m.File, r.node, handles, refused), &fuse.MountOptions{
+	r.node.reclaim = slices.ContainsFunc(handles.rows, handle.holds)
+	root := newFile(m.File, r.node, handles, refused)
+	root.inheritAttributes(m.access)
+	r.protocol = fuse.NewProtocolServer(root, &fuse.MountOptions{
 		MaxWrite: maxWrite, MaxBackground: 64, DisableXAttrs: true, ExplicitDataCacheControl: true,
 		ExtraCapabilities: fuse.CAP_ASYNC_DIO | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
 	})
