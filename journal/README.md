@@ -298,4 +298,5 @@ current figures. [testing/](testing) has the other testers' reports, with the le
 | [testing/standalone-and-data-path](testing/standalone-and-data-path.md) | Six faults of standalone runs, exports, files and an example, and what held for the pool of workers and for publishing. |
 | [testing/stages-and-changes](testing/stages-and-changes.md) | Six faults of staged publishes, `--base`, `verify` and `--wait`, and what held for overlays and reflink copies. |
 | [testing/costs-and-gaps](testing/costs-and-gaps.md) | What the fixes of 0.4.0 cost together. |
+| [testing/fixes-of-files-and-formats](testing/fixes-of-files-and-formats.md) | Seven faults in the fixes of `--file` and of source formats, and what held. |
 | [testing/fixes-of-backups-keys-and-reads](testing/fixes-of-backups-keys-and-reads.md) | Six faults in the fixes of backups, keys, placing and the libvirt hook, and what held. |
