@@ -38,7 +38,7 @@ Each has a file in [bugs](../bugs), with its cause and its script.
 | `TestAGuestThatOutlivesItsFileSystemDoesNotGetTheDiskBack` | It asserted N806. It now covers only a node with no watermark; the overlay's test and the scripts of X102 and N1722 cover the usual one |
 | `TestAnUpgradeUnderGuests` | Right: 75 is the fix of N1650, and the message is still checked |
 | The script of X121 | Right. Its guest was older than the job, and such a process counts outside a container no more than inside |
-| The script of N1700 | Right, and it also checks that TERM still cancels |
+| The script of N1700 | Right. The old one needed the guest to die, and the new one also checks that TERM still cancels |
 
 No fix is faked. No promise became weaker, but the changelog left out what N1700 costs.
 
@@ -50,4 +50,4 @@ No fix is faked. No promise became weaker, but the changelog left out what N1700
 - A disk that was resumed and written to under 0.5.0 is kept by a plain `detach` after the upgrade, unless it has been written to again.
 - A write past the disk's end fails and is no trouble. Only a client that ignores the size sends one.
 - From the code: a 0.5.0 `run` can still miss a failure in the last moment before the upgrade, as in N1505.
-- Read, but not run: the fixes of N1501, N1508, X171, N1603, N1509, X102, N806, N1722, X121, N1626, N1650, X200, N1705 and N1741.
+- No new case was tried for the fixes of N1501, N1508, X171, N1603, N1509, X102, N806, N1722, X121, N1626, N1650, X200, N1705 and N1741.
