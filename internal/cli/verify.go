@@ -11,6 +11,7 @@ import (
 
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/beside"
+	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/platform/vfs"
 )
 
@@ -60,7 +61,7 @@ func (c *verifyCommand) Run(e *env, line *kong.Context) error {
 	result, failures := verifyResult{Damaged: []damagedImage{}}, found.Files
 	for _, damage := range slices.Concat(found.Damaged, found.Unrecorded) {
 		err := c.repair(e, st, damage)
-		if damage.Record.Name == "" && errors.Is(err, store.ErrRemoved) {
+		if damage.Record.Name == "" && errors.Is(err, store.ErrRemoved) || err != nil && c.isReleased(e, damage, found.Log) {
 			continue
 		} else if err != nil {
 			failures = errors.Join(failures, fmt.Errorf("cannot repair %s: %w", describeDamaged(damage), err))
@@ -120,4 +121,19 @@ func (c *verifyCommand) repair(e *env, st *store.Store, damage store.Damage) err
 		client.LearnRevocations(e.ctx)
 	}
 	return client.Repair(e.ctx, st, damage)
+}
+
+// isReleased reports whether a removed image is needed only by the account of the store's own log. That log stands still once its origin
+// stops, while the other origins may go on to free the image.
+func (c *verifyCommand) isReleased(e *env, damage store.Damage, log catalog.Summary) bool {
+	if !damage.Removed {
+		return false
+	}
+	client, err := c.Farm.connect("")
+	if err != nil {
+		return false
+	}
+	defer client.Close()
+	client.LearnRevocations(e.ctx)
+	return client.Released(e.ctx, damage.Name, damage.Record.Digest, log)
 }

@@ -26,6 +26,8 @@ type Findings struct {
 	Arriving []store.Record
 	// Files is what is wrong with the log and the revocations, which only another member or a backup can replace.
 	Files error
+	// Log says which farm's log the folder has, and how much of it.
+	Log catalog.Summary
 }
 
 // Excused is what a store lacks through no fault of its own.
@@ -44,7 +46,7 @@ func (f Folder) Inspect(ctx context.Context, st *store.Store) (Findings, error) 
 		return Findings{}, err
 	}
 	_, keysErr := f.revocations()
-	found := Findings{Arriving: before.unfinished, Files: errors.Join(before.logErr, keysErr)}
+	found := Findings{Arriving: before.unfinished, Files: errors.Join(before.logErr, keysErr), Log: before.log}
 	for _, record := range found.Arriving {
 		found.Unfinished = append(found.Unfinished, record.Name)
 	}
@@ -110,6 +112,7 @@ type debts struct {
 	trash      map[piece.Name]string   // the names of removed images that have no record
 	nameless   map[piece.Name][]string // the hosts that use each digest which the log does not keep
 	unfinished []store.Record
+	log        catalog.Summary
 	logErr     error
 }
 
@@ -127,6 +130,7 @@ func (f Folder) owed(st *store.Store) (debts, error) {
 	}
 	s.Shelve(records)
 	_, committed := s.Live()
+	d.log = s.Summary()
 	s.settle()
 	held, unheld := s.Live()
 	proposed, conflicting := s.Strays()

@@ -1,6 +1,10 @@
 package catalog
 
-import "swarmboot/internal/image/piece"
+import (
+	"slices"
+
+	"swarmboot/internal/image/piece"
+)
 
 // This file tells which images no store owes.
 
@@ -25,4 +29,16 @@ func (c *Catalog) Nameless() map[piece.Name][]string {
 		delete(hosts, record.Digest)
 	}
 	return hosts
+}
+
+// Releases reports whether the farm has done with a digest that a saved log still keeps. An origin of the same farm that is not
+// behind that log must have answered, and none may keep the digest.
+func (all Overview) Releases(digest piece.Name, saved Summary) (released bool) {
+	for _, inventory := range all.inventories {
+		if slices.ContainsFunc(inventory.Images, func(image Listing) bool { return image.Digest == digest }) {
+			return false
+		}
+		released = released || !inventory.Farm.Excludes(saved.Farm) && inventory.Decided >= saved.Decided
+	}
+	return released && saved.Farm != ""
 }

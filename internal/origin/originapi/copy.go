@@ -40,6 +40,16 @@ func (c *Client) Repair(ctx context.Context, st *store.Store, damage store.Damag
 	return st.Restore(record)
 }
 
+// Released reports whether the farm has removed an image, and gc would no longer keep it, whatever an older saved log says.
+func (c *Client) Released(ctx context.Context, name string, digest piece.Name, saved catalog.Summary) bool {
+	all, _ := c.List(ctx) // the origin that saved that log may be stopped
+	if !all.Releases(digest, saved) {
+		return false
+	}
+	_, err := c.Resolve(ctx, catalog.Ref{Name: name})
+	return errors.Is(err, ErrRemoved)
+}
+
 // copyUntilWhole goes in rounds, since each index page that arrives reveals more pieces.
 func (c *Client) copyUntilWhole(ctx context.Context, st *store.Store, list func() ([]piece.Ref, error)) error {
 	var before []piece.Ref
