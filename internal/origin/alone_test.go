@@ -18,7 +18,13 @@ func TestAnOriginOnASnapshotFromItsLoneDaysWaitsForCallsAndThenOwnsUp(t *testing
 	first := r.origins[0]
 	lookUp := func(tag string) {
 		reader := r.client(keys.Reader, first)
-		eventually(t, "it gives "+tag, func() bool { _, err := reader.Resolve(ctx, catalog.Ref{Name: tag}); return err == nil })
+		eventually(t, "it gives "+tag, func() bool { // a connection may break, but the origin itself must wait and then answer
+			_, err := reader.Resolve(ctx, catalog.Ref{Name: tag})
+			if err != nil && strings.Contains(err.Error(), "cannot confirm") {
+				t.Fatal(err)
+			}
+			return err == nil
+		})
 	}
 	r.publishTagged("rc1", numbered(1), "latest", "stable", "unused")
 	snapshot := r.backup()[0]

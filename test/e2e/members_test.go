@@ -125,6 +125,8 @@ func TestWhatWorksWhileMembersAreAway(t *testing.T) {
 			f.changesGoOn()
 			if down < len(f.Origins) {
 				f.fails("gc", 75, f.Origins[down].Addr)
+			} else {
+				f.eventually("gc")
 			}
 			f.seated(left)
 			must.Pass(t, left[1:].Kill())

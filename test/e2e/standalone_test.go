@@ -96,10 +96,16 @@ func TestAReaderBootsAGuestWithNoNodeAndNoRoot(t *testing.T) {
 	l.ends(l.standalone("latest --wait 1m --disk copy=blank:16MiB", append(guest, "-drive", "{drive}", "-drive", "{drive:copy}")...), 0)
 
 	l.give(l.path("rc.raw"))
-	l.until("a run reads the whole image from the cache", func() bool { // a read for which the disk is slow is a miss
+	fetched := func() int64 {
 		sent := l.piecesSent()
 		l.ends(l.standalone("rc", "qemu-img", "compare", "-f", "raw", "-F", "raw", "rc.raw", "{uri}"), 0)
-		return sent > 0 && l.piecesSent() == sent
+		return l.piecesSent() - sent
+	}
+	// A read for which the disk is slow is a miss. Each try starts afresh, so that a cache which takes several runs to fill never passes.
+	l.until("a second run reads the whole image from the cache", func() bool {
+		l.ends(l.program("rm", "-r", ".cache/swarmboot"), 0)
+		first := fetched()
+		return first > 0 && fetched() == 0
 	})
 	if left := l.cached("runs/*/*"); len(left) > 0 {
 		t.Errorf("%v is left", left)
