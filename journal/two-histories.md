@@ -17,7 +17,8 @@ whichever had seen more restarts. Model testers lost confirmed changes in both d
 
 Each report has a *mark*, which is the member's receipt. A waking member that finds its log to be of another history than an awake member's asks for that log, however they rank.
 If its own has every change of the other's, pardoned ones aside, it begins an era from its own. Otherwise it takes the other, and first sets its own aside if that has a change of its own.
-The receipt of that log stops the farm until the pardon, as a host's does.
+A log that begins such an era takes over the other's [hosts](bugs/N1822-old-log-drops-hosts.md), and waits for no [forgotten member](bugs/N1820-old-disk-waits-for-forgotten-member.md).
+The receipt of a log that is set aside stops the farm until the pardon, as a host's does.
 
 A pardon's number is a time, and a mark has the time of its change. So a pardon covers only what came before it, and a store on which a restore was tried out cannot silently replace a farm
 that has gone on. A wrong clock costs a second pardon, or leaves a loss that only the member's log tells of. It never deletes the log that was set aside.

@@ -49,7 +49,7 @@ type membership struct {
 	reporting    *semaphore.Weighted             // held from reading the catalogue's News until they are logged
 	shown        atomic.Pointer[catalog.Receipt] // a host's or its own, of a change that this member lacked
 	lostLog      atomic.Pointer[lostLog]
-	lostRemovals sync.Map // the names that are removed in the logs which have been set aside
+	lostRemovals sync.Map // the names that are removed in the logs which it has set aside, or no longer has
 	alone        loneAnswers
 	freeingUntil atomic.Pointer[time.Time]
 }
@@ -80,12 +80,17 @@ func (o *Origin) join(config Config) error {
 		Peers: o.peers.listed, FS: sharedFiles{o.disk}, Dir: config.Store, WithRoom: o.withRoom, Log: o.log,
 		Machine: o.catalog, Format: catalog.Format, NewMachine: func() council.Machine { return catalog.New(time.Now) },
 		Shown: o.showMark, SetAside: o.reviewLostLog, Redial: o.peers.redial,
-		Seed: func() []byte { return encoded }, Found: catalog.Found, Call: o.callCouncil,
+		Seed: func() []byte { return encoded }, Found: catalog.Found, Inherit: catalog.Inherit, Call: o.callCouncil,
 	})
-	if err == nil {
-		o.farm.run = o.farm.Status().Run
+	if err != nil {
+		return err
 	}
-	return err
+	status := o.farm.Status()
+	o.farm.run = status.Run
+	if status.StartedBlank && catalog.Marked(o.disk, config.Store) {
+		o.noteLostRemovals(seed.Removed)
+	}
+	return nil
 }
 
 // wants reports whether a catalogue lacks a receipt's change, and not that of the receipt which is kept already.

@@ -24,9 +24,7 @@ func (o *Origin) reviewLostLog(dir string) {
 		o.log.Warn("cannot read a log that was set aside", "err", err)
 		return
 	}
-	for _, name := range without(lost.Removed(), o.catalog.Removed()) {
-		o.farm.lostRemovals.Store(name, nil)
-	}
+	o.noteLostRemovals(without(lost.Removed(), o.catalog.Removed()))
 	changes := lost.Beyond(o.catalog)
 	o.log.Warn("this origin has set a log aside, whose changes the farm lacks: repeat those that you want, and delete the folder",
 		"folder", dir, "changes", changes)
@@ -47,6 +45,13 @@ func (o *Origin) lostLogProblem() error {
 		return lost.problem
 	}
 	return nil
+}
+
+// noteLostRemovals takes the removals of a log that this member has left. They count only if the farm's log has them too.
+func (o *Origin) noteLostRemovals(names []string) {
+	for _, name := range names {
+		o.farm.lostRemovals.Store(name, nil)
+	}
 }
 
 // isLostRemoval reports whether a tombstone that the log lacks is from another history, in which the name may have had another image.

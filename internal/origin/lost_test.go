@@ -72,6 +72,24 @@ func TestADiskFromBeforeARestoreRemovesNoLaterImage(t *testing.T) {
 	r.awaitCopies("rc")
 }
 
+func TestAMemberThatHasGivenUpItsLogRemovesNothing(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	r := newRig(t, 2)
+	r.publish("rc", numbered(1))
+	older, s := r.backup(), r.origins[1]
+	must.Pass(t, r.remove("rc"))
+	r.emptyTrash()
+	before := s.backup()
+	r.restore(older)
+	must.Pass(t, before.Remove("/store/log.json"), before.Remove("/store/state.json"))
+	s.startOn(before)
+	r.settle()
+	r.emptyTrash()
+	r.wantTag("rc", "rc")
+	r.awaitCopies("rc")
+}
+
 func TestAMemberOfAnotherFarmConfirmsNothing(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)

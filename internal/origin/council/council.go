@@ -58,6 +58,8 @@ type Config struct {
 	Format int
 	// NewMachine returns an empty one, on which another member's log is tried.
 	NewMachine func() Machine
+	// Inherit returns the snapshot of a log that has won after a restore, with what must be kept of the other. It may be nil.
+	Inherit func(own, outranked []byte, forgotten func(addr string) bool) ([]byte, error)
 	// Shown is told of a change that some member has made, and that Machine lacks. It is called as Machine is.
 	Shown func(mark string)
 	// SetAside is told, by Open too, of each folder that keeps a log with changes which a later one lacked. It may be nil.
@@ -113,7 +115,7 @@ func Open(config Config) (*Council, error) {
 	}
 	c.member, err = member.Start(member.Config{
 		Peers: config.Peers, Machine: config.Machine, Format: config.Format, NewMachine: config.NewMachine, Shown: config.Shown,
-		Seed: config.Seed, Found: config.Found, Logger: config.Log,
+		Seed: config.Seed, Found: config.Found, Inherit: config.Inherit, Logger: config.Log,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Tail: tailEntries, Timeout: timeout,
 	}, saved, damage)
 	if err != nil {

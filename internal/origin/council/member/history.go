@@ -59,7 +59,11 @@ func (m *Member) supplant(log Log) error {
 func (m *Member) weigh(log Log) (_ State, outranked bool) {
 	other := m.config.NewMachine()
 	state, err := log.replay(other)
-	return state, err == nil && other.LacksChange(m.head().Mark) && !m.lacks(other.Mark())
+	if err != nil || !other.LacksChange(m.head().Mark) || m.lacks(other.Mark()) {
+		return state, false
+	}
+	state.Machine = other.Snapshot()
+	return state, true
 }
 
 // lacks reports whether its log lacks another member's change, with no pardon.
@@ -72,10 +76,12 @@ func (m *Member) lacks(mark string) bool {
 }
 
 // reinstate begins an era from its own log, to which a log that it outranks gives way. The seats are those of the farm that is running,
-// if one is. It first takes any longer log of its own history.
+// if one is, or from which the operator has forgotten a member. It first takes any longer log of its own history.
 func (m *Member) reinstate(offered State, from *report) {
+	forgotten := func(addr string) bool { _, is := offered.Forgotten[addr]; return is }
 	unheard := slices.ContainsFunc(m.possibleSeats(), func(seat Seat) bool {
-		return seat.Voter && m.links[seat.Addr] != nil && m.reportFrom(seat.Addr) == nil && (!from.awake() || !m.tried(seat.Addr))
+		excused := (from.awake() || forgotten(seat.Addr)) && m.tried(seat.Addr)
+		return seat.Voter && m.links[seat.Addr] != nil && m.reportFrom(seat.Addr) == nil && !excused
 	})
 	behind := slices.ContainsFunc(m.betterLogs(), func(a answer) bool { return m.log.passes(a.From.Head) && a.From.Run != from.Run })
 	if unheard || behind || m.lacksAny() {
@@ -83,8 +89,14 @@ func (m *Member) reinstate(offered State, from *report) {
 	}
 	m.commitTo(m.log.lastIndex()) // Any of these entries may have been committed.
 	base := m.snapshot()
-	if from.awake() {
+	if from.awake() || slices.ContainsFunc(base.addrs(), forgotten) {
 		base.Seats, base.Away, base.Forgotten = offered.Seats, offered.Away, offered.Forgotten
+	}
+	if m.config.Inherit != nil {
+		base.Machine, m.failure = m.config.Inherit(base.Machine, offered.Machine, forgotten)
+		if m.failure != nil {
+			return
+		}
 	}
 	base.Point, base.Chain = Point{max(m.log.Term, from.Head.Term) + 1, max(base.Index, from.Head.Last.Index) + 1}, 0
 	base.Era = Era{base.Era.Log, max(base.Era.Epoch, offered.Era.Epoch) + 1, m.config.Rand.Uint64(), base.Index}

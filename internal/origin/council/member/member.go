@@ -24,6 +24,7 @@ type Config struct {
 	Shown      func(mark string)
 	Seed       func() []byte
 	Found      func(previous []byte, seeds map[string][]byte) ([]byte, error)
+	Inherit    func(own, outranked []byte, forgotten func(addr string) bool) ([]byte, error)
 	Logger     *slog.Logger
 	Rand       *rand.Rand
 
@@ -50,6 +51,7 @@ type Member struct {
 	damage   error // why the disk's log could not be read, until another replaces it
 	// startedAlone is set from a start on a lone origin's log until the operator forces an epoch.
 	startedAlone bool
+	startedBlank bool // see Status
 
 	network
 	identity
@@ -61,7 +63,7 @@ type Member struct {
 
 // Start begins a run on what the disk holds. If that was unreadable, the log is empty and damage says why.
 func Start(config Config, saved Log, damage error) (*Member, error) {
-	m := &Member{config: config, run: fmt.Sprintf("%016x", config.Rand.Uint64()), damage: damage}
+	m := &Member{config: config, run: fmt.Sprintf("%016x", config.Rand.Uint64()), damage: damage, startedBlank: !saved.exists()}
 	m.peers, m.links, m.holders = slices.Clone(config.Peers), map[string]*link{}, map[string]string{}
 	if saved.exists() {
 		if err := m.take(saved); err != nil {

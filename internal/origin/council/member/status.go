@@ -25,6 +25,7 @@ type Status struct {
 	Awaited       []string // whom it waits for, to wake or to found
 	Wakes         int      // how often it has woken in this run
 	Superseded    bool     // in this run, it has given up a lone log for a better one
+	StartedBlank  bool     // this run began with no log that it could read
 	AllCurrent    bool     // every member knows its Config.Format
 	Problem       error    // what is wrong, and the cure
 }
@@ -33,7 +34,8 @@ type Status struct {
 func (m *Member) Status() Status {
 	status := Status{
 		Run: m.run, Addrs: slices.Clone(m.addrs), HasLog: m.log.exists(), Awake: m.seated != nil, Seats: m.state.seatList(), Awaited: m.awaited(), Wakes: m.wakes, Problem: m.problem(),
-		Superseded: m.superseded, AllCurrent: m.allCurrent(), Away: m.state.Away, Forgotten: slices.Collect(maps.Keys(m.state.Forgotten)),
+		Superseded: m.superseded, StartedBlank: m.startedBlank,
+		AllCurrent: m.allCurrent(), Away: m.state.Away, Forgotten: slices.Collect(maps.Keys(m.state.Forgotten)),
 	}
 	if id := m.ownSeat(); id != 0 {
 		status.Self = m.state.Seats[id].Addr
