@@ -225,6 +225,7 @@ Entries name releases by commit or by order:
 | [two-histories](two-histories.md) | After a restore, members choose between logs by the users' changes, and keep the one that loses. | Yes. |
 | [departing-hosts](departing-hosts.md) | A host leaves by ending its ID, and an ephemeral one lapses by the clock of the log. | Yes. |
 | [tag-order](tag-order.md) | Every publish promises its tags in its first entry, and a repeat voids what is older without entering the history. | Yes. |
+| [roots-of-gc](roots-of-gc.md) | `gc` has one set of roots, to which every user of an image adds itself. | Yes. |
 | [labels](labels.md) | Labels stay off the records that hosts get, sizes are worked out on demand, and a repeated `tag --back` undoes nothing more. | Yes. |
 | [backups](backups.md) | A backup copies packs with no lock, keeps `gc` away for the last few, and is always a new folder. | Yes. |
 
@@ -280,6 +281,7 @@ current figures. [testing/](testing) has the other testers' reports, with the le
 |---|---|
 | [whole-wait](whole-wait.md) | Publish and storm in one run on 40 and 400 hosts, a fifth of the large farm, failures at the peak, and 1,000 nodes. |
 | [earlier-figures](earlier-figures.md) | What 0.2.0 to 0.4.0 measured, beside libtorrent and the first working version. |
+| [release-0.6.0](release-0.6.0.md) | What the fixes of 0.6.0 cost. |
 | [release-0.5.0](release-0.5.0.md) | The upgrade from 0.4.0 under guests, the fixtures of a killed node, and the README's steps. |
 | [size-of-the-origin](size-of-the-origin.md) | Why the origin's code grew, although the log was meant to shrink it. |
 | [a-machine-each](a-machine-each.md) | Storms of 400 hosts on 400 machines, beside 0.2.0. [inlets](inlets.md) follows from it. |
@@ -299,5 +301,7 @@ current figures. [testing/](testing) has the other testers' reports, with the le
 | [testing/standalone-and-data-path](testing/standalone-and-data-path.md) | Six faults of standalone runs, exports, files and an example, and what held for the pool of workers and for publishing. |
 | [testing/stages-and-changes](testing/stages-and-changes.md) | Six faults of staged publishes, `--base`, `verify` and `--wait`, and what held for overlays and reflink copies. |
 | [testing/costs-and-gaps](testing/costs-and-gaps.md) | What the fixes of 0.4.0 cost together. |
+| [testing/core-record-0.5.0](testing/core-record-0.5.0.md), [clients and connectors](testing/clients-and-connectors-0.5.0.md), [operator](testing/operator-0.5.0.md) | 26 new faults in 0.5.0, and what held. |
+| [testing/fixes-of-jobs](testing/fixes-of-jobs.md), [gc and tags](testing/fixes-of-gc-and-tags.md), [the log](testing/fixes-of-the-log.md) | 19 faults in and beside those fixes, and what held. |
 | [testing/fixes-of-files-and-formats](testing/fixes-of-files-and-formats.md) | Seven faults in the fixes of `--file` and of source formats, and what held. |
 | [testing/fixes-of-backups-keys-and-reads](testing/fixes-of-backups-keys-and-reads.md) | Six faults in the fixes of backups, keys, placing and the libvirt hook, and what held. |

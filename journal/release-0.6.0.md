@@ -1,0 +1,34 @@
+# What the fixes of 0.6.0 cost
+
+0.6.0 adds no feature. Its fixes touch reads, writes, attaching and publishing, so each of those was timed against 0.5.0 (88dce62a).
+The builds took turns, three runs each, on a 32-core VM that ran nothing else. Every run is listed, in seconds. The first run of 0.5.0 in each table was on new memory, with no untimed run before it.
+These time all fixes together. A bug's own file has any figure that was taken for it alone.
+
+The storms are the referee's, as in [the manual](../docs/performance.md). None had a wrong byte, or a late read on a healthy host. The other rows use one origin and one host.
+
+| At ccffc8fd | 0.6.0 | 0.5.0 |
+|---|---|---|
+| `landing`, whole wait | 11.43, 11.03, 10.45 | 12.38, 10.76, 10.48 |
+| Its time until bootable | 3.98, 3.96, 3.75 | 4.25, 3.89, 3.91 |
+| `paused`, slowest boot | 10.58, 9.63, 9.51 | 10.32, 9.65, 9.38 |
+| Its worst read | 0.13, 0.21, 0.43 | 0.12, 0.14, 0.23 |
+| Publishing 256 MiB | 1.02, 0.94, 1.08 | 1.01, 1.06, 0.96 |
+| 50 `tag` commands | 1.44, 1.34, 1.46 | 1.37, 1.28, 1.24 |
+| 1 GiB of random 4 KiB writes over NBD, 16 in flight | 5.04, 4.92, 4.74 | 5.15, 4.79, 4.72 |
+| **Reading 256 MiB of a `--file` with `dd bs=4k`** | **3.59, 3.41, 3.27** | 0.45, 0.41, 0.39 |
+| Exporting 256 MiB | 0.64, 0.62, 0.61 | 0.67, 0.58, 0.58 |
+
+| At 22039587 | 0.6.0 | 0.5.0 |
+|---|---|---|
+| `private`, slowest boot | 12.40, 12.54, 12.46 | 20.72, 12.40, 12.79 |
+| 100 times `attach` and `detach` | 3.07, 3.45, 3.19 | 3.35, 3.21, 3.18 |
+| 100 jobs that write one block | 4.75, 5.27, 5.15 | 5.42, 5.19, 5.15 |
+| 10 standalone jobs that read one block | 0.66, 0.71, 0.69 | 0.71, 0.64, 0.68 |
+| Publishing a VMDK of 4 GiB | 4.48, 4.27, 4.44 | 4.88, 4.49, 4.32 |
+
+Two costs show. Small buffered reads of a file take eight times as long, since a file [has no page cache](bugs/N1506-open-brings-back-old-bytes.md) any more.
+A change on a lone origin takes about 3 ms more, probably because it [saves its log twice](bugs/X112-damaged-lone-log.md).
+A third is hidden in `landing`, where reading the source takes as long as the origin's check: an overlay is [bootable later](bugs/X113-bootable-before-whole.md).
+
+A first try at timing jobs used a command that never opened its disk. It failed on both builds, and is left out.
+Vhost-user-blk, farms with sites, `--early` and placement were not timed.
