@@ -305,3 +305,4 @@ current figures. [testing/](testing) has the other testers' reports, with the le
 | [testing/fixes-of-jobs](testing/fixes-of-jobs.md), [gc and tags](testing/fixes-of-gc-and-tags.md), [the log](testing/fixes-of-the-log.md) | 19 faults in and beside those fixes, and what held. |
 | [testing/fixes-of-files-and-formats](testing/fixes-of-files-and-formats.md) | Seven faults in the fixes of `--file` and of source formats, and what held. |
 | [testing/fixes-of-backups-keys-and-reads](testing/fixes-of-backups-keys-and-reads.md) | Six faults in the fixes of backups, keys, placing and the libvirt hook, and what held. |
+| [testing/fixes-of-warming-and-reports](testing/fixes-of-warming-and-reports.md) | One regression in standalone reads, and what held in early uploads over a slow link. |

@@ -165,18 +165,15 @@ func (s *Source) fetch(ref piece.Ref, urgency piece.Urgency) ([]byte, error) {
 }
 
 // ask sends a request to the origin that owes least, which shares the work out by their speeds.
-// While some owe the piece, it asks only a prompt one, and only if all of those are silent. It adds the origin to owing,
+// While some owe the piece, it asks only one that outruns them. It adds the origin to owing,
 // and returns a channel that is closed when another link has come up.
 func (s *Source) ask(ref piece.Ref, urgency piece.Urgency, lacking []string, owing *[]*origin, answers chan<- answer) (changed <-chan struct{}) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if slices.ContainsFunc(*owing, func(o *origin) bool { return !o.silent() }) {
-		return s.changed
-	}
 	var best *origin
 	for addr, o := range s.links {
 		asked := slices.Contains(lacking, addr) || slices.ContainsFunc(*owing, func(o *origin) bool { return o.addr == addr })
-		if !asked && (len(*owing) == 0 || o.prompt()) && (best == nil || o.before(best)) {
+		if !asked && (len(*owing) == 0 || o.outruns(*owing)) && (best == nil || o.before(best)) {
 			best = o
 		}
 	}

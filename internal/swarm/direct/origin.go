@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"swarmboot/internal/image/piece"
@@ -53,6 +54,14 @@ func (o *origin) silent() bool { return len(o.requests) > 0 && time.Since(o.stir
 // prompt is false of every busy origin if the reader's own link is slow, where a second request would only add to the load.
 func (o *origin) prompt() bool {
 	return len(o.requests) == 0 || !o.silent() && o.took > 0 && o.took < hedgeAfter
+}
+
+// outruns reports whether it is prompt, and could have answered three times while all the others have been silent.
+// If the reader's own link is slow, an idle origin's last answer was slow too, so it is not asked for a second copy.
+func (o *origin) outruns(others []*origin) bool {
+	return o.prompt() && !slices.ContainsFunc(others, func(other *origin) bool {
+		return !other.silent() || time.Since(other.stirred) < 3*o.took
+	})
 }
 
 // before reports whether it is the better of two to ask.
