@@ -1,6 +1,7 @@
 #!/bin/bash
 # Over a slow link, a standalone guest got each piece from all three origins, and its reads took three times as long as in 0.5.0.
 # Cause: the fix of X146 asked any idle origin after 400 ms (internal/swarm/direct). CONTROL=1 has a fast link. Needs tc.
+# Runs alone.
 [ -n "${INSIDE:-}" ] || INSIDE=1 exec unshare --net --mount bash "$0" "$@"
 PORT=7760
 . "$(dirname "$0")/../farm.bash"
