@@ -221,7 +221,7 @@ func cutFromMembers(m *machine, hold func()) error {
 // outlastSeat holds a fault for longer than a silent member keeps its vote. As after a restart, the fault lasts until the vote is back.
 func outlastSeat(s strike) strike {
 	return func(m *machine, hold func()) error {
-		return errors.Join(s(m, func() { hold(); time.Sleep(4 * time.Second) }), m.awaitVote())
+		return errors.Join(s(m, func() { hold(); time.Sleep(4 * time.Second); m.awaitLossOfVote() }), m.awaitVote())
 	}
 }
 

@@ -47,10 +47,22 @@ func (m *machine) awaitServing() error {
 	return nil
 }
 
+// lacksVote reports whether any member's saved log denies this one a vote.
+func (m *machine) lacksVote() bool {
+	return slices.ContainsFunc(m.farm.members(), func(holder *machine) bool { _, votes := holder.loggedRun(m); return !votes })
+}
+
+// awaitLossOfVote keeps a silent member from losing its vote just after its fault has ended, which the record would not show.
+// Two votes always remain, so it may keep its own.
+func (m *machine) awaitLossOfVote() {
+	if len(m.farm.members()) > 2 {
+		poll.Wait{Limit: 5 * time.Second, Every: 50 * time.Millisecond}.Holds(m.lacksVote)
+	}
+}
+
 // awaitVote waits until every member's saved log gives this one a vote.
 func (m *machine) awaitVote() error {
-	denies := func(holder *machine) bool { _, votes := holder.loggedRun(m); return !votes }
-	if !closely().Holds(func() bool { return !slices.ContainsFunc(m.farm.members(), denies) }) {
+	if !closely().Holds(func() bool { return !m.lacksVote() }) {
 		return fmt.Errorf("%s did not get its vote back", m.Name)
 	}
 	return nil

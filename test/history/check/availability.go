@@ -36,10 +36,8 @@ func (c *checker) availability() {
 			c.outOfRoom(cmd)
 		case cmd.Signalled && (cmd.Unknown || cmd.Exit == exitRetry):
 			c.Judged["commands cut off by a signal"]++
-		case cmd.Verb == "gc" && cmd.says(damaged) && slices.ContainsFunc(c.faultsIn(cmd.Span), c.damagesStore):
+		case cmd.Verb == "gc" && cmd.says(damaged) && len(cmd.Removed) == 0 && slices.ContainsFunc(c.faultsIn(cmd.Span), c.damagesStore):
 			c.Judged["gcs refused by a damaged store"]++
-		case cmd.Verb == "verify" && c.lacksOnlyEarlyUploads(cmd):
-			c.Judged["verifies during an early upload"]++
 		case owed || cmd.Exit != exitRetry:
 			c.violate(KeptImages, "%v failed; faults then or just before: %v; burdens: %v", cmd, c.faultsNear(cmd.Span), during(c.Burdens, cmd.Span))
 		}
@@ -59,23 +57,6 @@ func (c *checker) broughtEarlyUploads(verify Command) {
 	}
 }
 
-// lacksOnlyEarlyUploads reports whether a verify failed only for pieces that an early publish had yet to bring to the other origin.
-// It must still repair all that it can of the same image.
-func (c *checker) lacksOnlyEarlyUploads(verify Command) bool {
-	complaints := strings.Split(verify.Error, "cannot repair ")[1:]
-	for _, complaint := range complaints {
-		text, reason, _ := strings.Cut(complaint, ": ")
-		n := c.byName[text]
-		began := func(cmd Command) bool { return cmd.Early && cmd.Name == text && cmd.Start < verify.End }
-		unfinished := n != nil && min(n.confirmed, n.tagged) >= verify.Start && slices.ContainsFunc(c.Commands, began)
-		thorough := func(r Repair) bool { return r.overlaps(verify.Span) && !slices.Contains(r.Neglected, text) }
-		if !unfinished || !strings.HasPrefix(reason, unsupplied) || !slices.ContainsFunc(c.Repairs, thorough) {
-			return false
-		}
-	}
-	return len(complaints) > 0 && !strings.Contains(verify.Error, "the store's catalogue")
-}
-
 func (c *checker) damagesStore(f Fault) bool {
 	return f.Kind == DamagedDisk && failed([]Fault{f}, c.Origins...) > 0
 }
@@ -91,7 +72,7 @@ func (c *checker) owed(cmd Command) (rule string, owed bool) {
 	}
 	whole := down == 0
 	majority := whole || down == 1 && len(c.Witnesses) > 0
-	if failed(faults, cmd.Host) > 0 || failed(faults, c.Origins...) > 0 && (c.mayLackPieces(cmd) || c.mayMeanNothing(cmd)) {
+	if failed(faults, cmd.Host) > 0 || failed(faults, c.Origins...) > 0 && (c.mayLackPieces(cmd) || c.mayBeArriving(cmd)) {
 		return "", false
 	}
 	switch {
@@ -123,25 +104,11 @@ func (c *checker) mayLackPieces(cmd Command) bool {
 	return (cmd.Verb == "attach" || cmd.Verb == "tag") && scarce(cmd.Name)
 }
 
-// mayMeanNothing reports whether an attach's word may have been free. A host says "not found" only if every origin does,
-// since one of them may have begun another farm.
-func (c *checker) mayMeanNothing(attach Command) bool {
-	if attach.Verb != "attach" {
-		return false
-	} else if attach.Tag == "" {
-		return c.byName[attach.Name] == nil || c.byName[attach.Name].confirmed > attach.Start
-	}
-	set, deleted := time.Duration(-1), time.Duration(-1) // the start of the last move, and the end of the last untag
-	for _, move := range c.Commands {
-		switch {
-		case move.Tag != attach.Tag || move.Verb == "attach":
-		case move.Verb == "untag" && move.mayBeMade() && move.Start < attach.End:
-			deleted = max(deleted, move.End)
-		case move.Exit == exitDone && !move.Stayed && move.End < attach.Start:
-			set = max(set, move.Start)
-		}
-	}
-	return deleted >= set
+// mayBeArriving reports whether an attach names an image whose publish had begun and had yet to succeed.
+// The origin that is left need not offer that image.
+func (c *checker) mayBeArriving(attach Command) bool {
+	n := c.byName[attach.Name]
+	return attach.Verb == "attach" && attach.Tag == "" && n != nil && n.bound.Start < attach.End && attach.Start < n.confirmed
 }
 
 // mayBeCutOff reports whether a change to an attach's word may have been under way when a fault began.

@@ -194,14 +194,9 @@ func TestRules(t *testing.T) {
 			{Verb: "publish", Name: "z", Content: "z"}, {Verb: "gc", KeepLast: 1, Exit: -1, Unknown: true, Signalled: true}, published, next, attach(1, "")}}},
 		{"an image lost from a store", KeptImages, Record{Commands: []Command{published}, Stores: []Store{{Span: at(5, 6)}}}},
 		{"a verify that fails", KeptImages, after(removed, Command{Verb: "verify", Exit: 75})},
-		{"a verify during an early upload", "", repaired(after(cutOff(true), cannotRepair(unsupplied, "b")))},
-		{"one that left out pieces on offer", KeptImages, repaired(after(cutOff(true), cannotRepair(unsupplied, "b")), "b")},
-		{"one whose work nobody looked at", KeptImages, after(cutOff(true), cannotRepair(unsupplied, "b"))},
-		{"one that failed for another reason", KeptImages, repaired(after(cutOff(true), cannotRepair("permission denied", "b")))},
-		{"a verify during another upload", KeptImages, repaired(after(cutOff(false), cannotRepair(unsupplied, "b")))},
-		{"a verify that also lacks a safe image", KeptImages, repaired(after(cutOff(true), cannotRepair(unsupplied, "b", "a")))},
-		{"a verify after an early upload", KeptImages,
-			repaired(after(Command{Verb: "publish", Name: "b", Content: "b", Digest: "b", Early: true, Span: at(5, 6)}, cannotRepair(unsupplied, "b")))},
+		{"a verify during an early upload", "", verifiedEarly(exitDone)},
+		{"one that left out pieces on offer", KeptImages, verifiedEarly(exitDone, "b")},
+		{"one that fails for the unsent pieces", KeptImages, verifiedEarly(exitRetry)},
 		{"a live image freed", KeptImages, after(frees)},
 		{"data freed under a VM", KeptImages, lodged(after(removed, frees), 7)},
 		{"data freed after its VM", "", lodged(after(removed, frees), 4)},
@@ -245,19 +240,10 @@ func expect(t *testing.T, name string, breaks Promise, r Record) {
 	}
 }
 
-func cutOff(early bool) Command {
-	return Command{Verb: "publish", Name: "b", Content: "b", Early: early, Signalled: true, Unknown: true, Exit: -1, Span: at(5, 6)}
-}
-
-func repaired(r Record, neglected ...string) Record {
-	r.Repairs = []Repair{{at(7, 8), neglected}}
-	return r
-}
-
-func cannotRepair(reason string, names ...string) Command {
-	verify := Command{Verb: "verify", Exit: 75, Span: at(7, 8)}
-	for _, name := range names {
-		verify.Error += "cannot repair " + name + ": " + reason + "\n"
-	}
-	return verify
+// verifiedEarly has a verify follow an early publish of b that was cut off.
+func verifiedEarly(exit int, neglected ...string) Record {
+	return Record{Repairs: []Repair{{at(7, 8), neglected}}, Commands: []Command{
+		publish("b", "B").killed().with(func(c *Command) { c.Early, c.Span = true, at(5, 6) }),
+		{Verb: "verify", Exit: exit, Span: at(7, 8)},
+	}}
 }

@@ -52,7 +52,6 @@ const (
 	tagged     = "move or delete the tag first"
 	overtaken  = "has been removed before this publish could finish"
 	damaged    = "swarmboot verify"
-	unsupplied = "no origin supplied the missing pieces"
 )
 
 func (c Command) String() string {

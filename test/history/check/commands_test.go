@@ -115,7 +115,8 @@ func TestCommandsAreOwedAnAnswer(t *testing.T) {
 		{name: "a name, from the last origin", command: find("a"), down: []string{"o0", "w0"}, owed: true},
 		{name: "a name, with no origin", command: find("a"), down: []string{"o0", "o1"}},
 		{name: "a name, on a failed host", command: find("a"), down: []string{"h0"}},
-		{name: "a free name, with an origin down", command: find("z"), down: []string{"o0"}},
+		{name: "a free name, with an origin down", command: find("z"), down: []string{"o0"}, owed: true},
+		{name: "a killed publisher's name, with an origin down", command: find("cut"), down: []string{"o0"}},
 		{name: "a free name, with the witness down", command: find("z"), down: []string{"w0"}, owed: true},
 		{name: "a name that only one origin has", command: find("scarce"), down: []string{"o0"}},
 		{name: "a confirmed name, from the last origin", command: find("a").with(confirmed), down: []string{"o0", "w0"}},
@@ -128,7 +129,7 @@ func TestCommandsAreOwedAnAnswer(t *testing.T) {
 		{name: "a publish to both, with one down", command: publish("d", "D"), down: []string{"o1"}},
 		{name: "a publish to both, with the witness down", command: publish("d", "D"), down: []string{"w0"}, owed: true},
 	} {
-		r := inTurn(publish("scarce", "S").with(oneOrigin), c.command.failing(exitRetry, ""))
+		r := inTurn(publish("scarce", "S").with(oneOrigin), publish("cut", "K").killed(), c.command.failing(exitRetry, ""))
 		if r.Faults = down(at(11, 20), c.down...); !c.pair {
 			r.Witnesses = []string{"w0"}
 		}
