@@ -149,4 +149,4 @@ Up to four runs of the history test and two of the origin's, those under the rac
 | `TestTheCheckFailsWhileAHostLacksAnOrigin` | 1 of 15 | Not examined |
 | `TestAnOriginOnASnapshotFromItsLoneDaysWaitsForCallsAndThenOwnsUp` | 0 of 14 | |
 
-One batch of the origin's tests also ran out of its five minutes. The window in `outlastSeat` is still open.
+One batch of the origin's tests also ran out of its five minutes. The window in `outlastSeat` was [closed later](bugs/X157-vote-lost-after-its-fault.md).

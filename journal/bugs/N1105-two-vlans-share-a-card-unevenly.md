@@ -29,3 +29,8 @@ The worst read of the script, now in `test/known/timed`, took 1.45 to 1.60 s in 
 
 The script [no longer tells the fix from the bug](../unsteady-tests.md#thin-margins), and fails on crowded cores, so it runs only before a release.
 In CI, `TestTheVLANsOfOneCardAreServedInTurn` fails without the fix.
+
+## A second judgement
+
+Another model, which made none of these changes, judged them again for 0.6.0. Crowded cores are outside promise 4, but taking the script out of CI was wrong:
+its stand-in holds no real process to 2 s. It is back, unchanged, in [a lane of its own](../ci-lanes.md#lanes-for-the-scripts-that-measure-time). The stand-in stays, since it needs no quiet cores.

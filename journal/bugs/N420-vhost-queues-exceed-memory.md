@@ -42,3 +42,9 @@ The 16 busy disks that 128 MiB now holds take the node to 101, 100 and 101 MiB.
 ## Cost
 
 A host with many disks needs a larger `--memory`.
+
+## A second judgement
+
+Another model, which made none of these changes, judged them again for 0.6.0. The script is right to use fewer disks: it fills the host as far as `attach` allows,
+and its limit is unchanged. But the old load is refused and not served, so this is a lower limit of the product, which the manual gives. A restart with less memory gets
+past that refusal. That is [X148](X148-too-many-disks-exceed-memory.md), which is open and has a script.

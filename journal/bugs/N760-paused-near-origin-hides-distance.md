@@ -58,3 +58,8 @@ While one trial was enough to clear it, one run of three took 1.99 s.
 
 Later runs on quiet cores took up to 1.93 s, and on crowded ones over 2, so the script's outcome depends on the machine. It now runs before a release. In CI,
 `TestReadsMeetTheirDeadlineBesideANearAndAFarOrigin` holds the same farm and load to the same 2 s on the simulator's clock. That leaves out TCP's own start.
+
+## A second judgement
+
+Another model, which made none of these changes, judged them again for 0.6.0. Crowded cores are outside promise 4, but taking the script out of CI was wrong:
+its stand-in holds no real process to 2 s. It is back, unchanged, in [a lane of its own](../ci-lanes.md#lanes-for-the-scripts-that-measure-time). The stand-in stays, since it needs no quiet cores.

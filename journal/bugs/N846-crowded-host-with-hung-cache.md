@@ -29,3 +29,9 @@ See [N850](N850-fetched-ahead-is-dropped.md#what-was-tried). Having a fetch take
 But it harms a crowded host whose cache is sound. With their image cached, N420's 200 guests took 27 to 32 s in place of 22, and the node
 202 to 229 MiB in place of 130 to 134, in three alternating pairs of runs.
 Looking at each queued read again after 200 ms was weighed, and not built: the reads that have been served meanwhile would take the others' places.
+
+## A second judgement
+
+Another model, which made none of these changes, judged them again for 0.6.0. The script is right to use fewer disks: it fills the host as far as `attach` allows,
+and its limit is unchanged. But the old load is refused and not served, so this is a lower limit of the product, which the manual gives. A restart with less memory gets
+past that refusal. That is [X148](X148-too-many-disks-exceed-memory.md), which is open and has a script.

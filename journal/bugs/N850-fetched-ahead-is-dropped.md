@@ -38,3 +38,9 @@ and the peak memory of N420's 200 busy guests under `--memory 128MiB`.
 None was kept. Fetching ahead what the cache lists takes more memory, with turns too (see N846), and only decoding leaves N850.
 Neighbours can probably overrun the resident set too.
 A sure cure holds each piece until its read is done, and that is memory which a stalled client could keep.
+
+## A second judgement
+
+Another model, which made none of these changes, judged them again for 0.6.0. The script is right to use fewer disks: it fills the host as far as `attach` allows,
+and its limit is unchanged. But the old load is refused and not served, so this is a lower limit of the product, which the manual gives. A restart with less memory gets
+past that refusal. That is [X148](X148-too-many-disks-exceed-memory.md), which is open and has a script.

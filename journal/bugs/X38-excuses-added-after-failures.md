@@ -23,3 +23,8 @@ so the same bug would spread the pieces of the commits that the check makes fail
 
 The check's origin was emptied, filled and started, to see whether X33's excuse could go. `rm`, `gc` and `tag` all failed for lack of
 space. Their errors name both origins, so matching the origin would not narrow the excuse.
+
+## A second judgement
+
+Another model, which made none of these changes, judged them again for 0.6.0. The verdicts stand. The first three excuses went with that simulation.
+What is left of their bugs, X5 and X100, has scripts that are expected to fail, and so has X33, whose excuse stays.

@@ -37,3 +37,8 @@ level at 209 to 213 MB from its second quarter, so it was probably still filling
 | 5408fcd left out all overlays' segments | Looser. 565061b leaves out only 64 for each attached disk with a limit, and two planted leaks fail it. That is enough |
 | de56fbf has a liar spoil the marks in a committed piece | The test was wrong: it took its own lie for a leak. `TestALiarIsBlamedOnlyForLeaks` shows that real leaks still fail |
 | The check could fail by [X11](X11-killed-gc-spares-freed-image.md) | The system was wrong. The rule was never changed |
+
+## A second judgement
+
+Another model, which made none of these changes, judged them again for 0.6.0. The verdicts stand: every descriptor counts at rest, and planted leaks fail the rule.
+The short soak's failure on memory is still unexplained, since this judgement ran no longer one.

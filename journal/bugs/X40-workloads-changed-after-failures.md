@@ -23,3 +23,8 @@ is not restored.
 
 It costs about 130 bytes a report. An origin's counts now include what hosts did while it was down, all in one sample. A host of
 352526e is counted as before.
+
+## A second judgement
+
+Another model, which made none of these changes, judged them again for 0.6.0. The verdicts stand. Both changes that hid a fault of the system now have a test
+of that fault which needs no race, so the old workloads would add nothing.

@@ -14,3 +14,8 @@ Known from [unsteady-tests.md](../unsteady-tests.md). A model that added none of
 | `TestBothOriginsAreGone` | The roster is saved | The system, which put off every save for 2 s. That is fixed as [X23](X23-killed-host-forgets-peers.md), with a test of its own. The wait stays, since the write is still in the background |
 
 Each waits for an event, not for a time, and no assertion was weakened.
+
+## A second judgement
+
+Another model, which made none of these changes, judged them again for 0.6.0. The verdicts stand. Each wait is for a state that the manual makes a condition,
+and fails the test if that never comes.

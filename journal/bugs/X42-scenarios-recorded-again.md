@@ -37,3 +37,8 @@ of 16 disks either. The stand-in guest has 32 in flight, and the tests that show
 
 Healing an origin's link still ends a host's cut from that origin. No fault lasts over 75 s, and no farm has over 10 hosts. The mishaps
 come one at a time, and not among the random faults. [The check's page](../../test/history/README.md#what-it-misses) lists the rest.
+
+## A second judgement
+
+Another model, which made none of these changes, judged them again for 0.6.0. The verdict on the scenarios stands. The gaps are no loosening, since the check never
+covered them. They are still there, and its page lists them.
