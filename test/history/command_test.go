@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"testing"
 	"time"
 
 	"swarmboot/internal/image/index"
@@ -19,7 +20,19 @@ import (
 )
 
 // guestsTrouble matches commit's warning of an error that a guest once had, which is not why the command failed.
-var guestsTrouble = regexp.MustCompile(`(?m)^.*level=WARN msg="committing a disk that has been in trouble".*\n`)
+var guestsTrouble = regexp.MustCompile(`(?m)^.*level=WARN msg="committing a disk that has been in trouble" vm=\S+ why="(?:[^"\\]|\\.)*"\n?`)
+
+func TestOnlyTheWarningOfTroubleIsLeftOutOfAFailure(t *testing.T) {
+	const warning = `time=now level=WARN msg="committing a disk that has been in trouble" vm=a why="a \"write\": no space left on device"`
+	for after, want := range map[string]string{
+		" (signal: killed)":                    " (signal: killed)", // the warning was the last line
+		"\nswarmboot: no space left on device": "swarmboot: no space left on device",
+	} {
+		if got := guestsTrouble.ReplaceAllString(warning+after, ""); got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
 
 // result is the part of the commands' JSON that the record keeps.
 type result struct {
