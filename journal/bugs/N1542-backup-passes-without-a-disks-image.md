@@ -21,6 +21,11 @@ Both use `Folder.Inspect`. It needs every live image, every removed one that `gc
 Both commands fail while a removed image that `gc` still spares is lost on every origin. Detaching its disks and running
 `gc` ends that.
 
+## A lead from reading
+
+`verify` takes one origin's not listing a removed image as proof that the farm has released it (`Releases`), and ignores that origin's doubt.
+So an origin that is cut off could let `verify` pass a damaged image that a new host's disk needs. `backup` does not use that rule. A model that reviewed the change saw this, and nobody has reproduced it.
+
 ## Test
 
 `test/known/fixed/n1542-backup-passes-without-a-disks-image.sh`.

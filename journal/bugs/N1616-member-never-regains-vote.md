@@ -23,3 +23,9 @@ Just after its promotion a distant member can delay a commit by a round trip. A 
 ## Test
 
 `TestADistantMemberRegainsItsVoteInABusyFarm`, `TestAMemberRejoinsThoughTheLogTakesLongToReachIt` and `fixed/n1616-*.sh`.
+
+## Still open: the slow link
+
+The fix ends the distant member's case, and only narrows the slow link's. That script held in at least two runs after the fix, and failed in two, each beside other scripts.
+In those the origin had no seat after 60 s, and had been sent 72 and 77 MB for a log of 4 MB. So it is the product that goes round in circles, and not the script that is short of time.
+The remaining cause is not known. The next thing to try is having a waking member fetch the log from one other only. `test/known/n1616-*.sh` shows it, with the same load and limits.
