@@ -31,6 +31,8 @@ The locked round reads the records and tombstones, then the log, and then lists 
 
 **The moment is the farm's.** At first it was one origin's, so [a dead origin's backups passed for ever](bugs/X111-backup-of-lagging-origin-exits-0.md). The command now asks a majority what the copy must have.
 
+**A backup knows that it is one.** At first a farm that was restored from it looked like one that had restarted. [X103](bugs/X103-every-copy-rolled-back.md) has the mark, and the places for it that were dropped.
+
 ## Numbers
 
 `bench/backup.sh`, on 8 cores and one virtual disk that other work was using. The store is dropped from the page cache before each copy, though the machine's host may still cache it. `cp` is followed by a sync, and checks nothing.

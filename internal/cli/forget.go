@@ -41,13 +41,7 @@ func (c *forgetCommand) Run(e *env) error {
 		return c.forgetMissing(e, client)
 	}
 	if c.LostHistory {
-		if err := client.Pardon(e.ctx); err != nil {
-			return err
-		}
-		return e.printChange(struct{}{}, func(w io.Writer) {
-			fmt.Fprintln(w, "the farm goes on from the history that it has: check every tag with `swarmboot tags`, and publish any lost image again")
-			fmt.Fprintln(w, "it may also have forgotten revoked keys: check `swarmboot revoke --list`, and revoke again any that it lacks")
-		})
+		return acceptLoss(e, client)
 	}
 	was, err := client.Forget(e.ctx, c.Addr, c.Force)
 	if err != nil {
@@ -62,6 +56,26 @@ func (c *forgetCommand) Run(e *env) error {
 		default:
 			fmt.Fprintf(w, "no origin knows %s\n", c.Addr)
 		}
+	})
+}
+
+func acceptLoss(e *env, client *originapi.Client) (err error) {
+	var accepted struct {
+		Backup time.Time `json:"backup_taken,omitzero"`
+	}
+	accepted.Backup, err = client.Restored(e.ctx)
+	if err != nil {
+		return err
+	} else if err := client.Pardon(e.ctx); err != nil {
+		return err
+	}
+	forgotten := "revoked keys"
+	if !accepted.Backup.IsZero() {
+		forgotten = "the keys that were revoked after its backup of " + accepted.Backup.Format(time.RFC3339)
+	}
+	return e.printChange(accepted, func(w io.Writer) {
+		fmt.Fprintln(w, "the farm goes on from the history that it has: check every tag with `swarmboot tags`, and publish any lost image again")
+		fmt.Fprintf(w, "it may also have forgotten %s: check `swarmboot revoke --list`, and revoke again any that it lacks\n", forgotten)
 	})
 }
 

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"context"
 	"net/http"
 
 	"swarmboot/internal/origin/catalog"
@@ -11,5 +12,25 @@ func (o *Origin) giveMoment(r *http.Request, _ struct{}) (catalog.Receipt, error
 	if err := o.confirm(r.Context()); err != nil {
 		return catalog.Receipt{}, err
 	}
-	return o.catalog.Receipt(), o.catalog.CheckHistory()
+	return o.catalog.Receipt(), o.checkHistory(nil)
+}
+
+// checkRestored fails while the farm has only a backup's log. That holds for a whole farm only once this member has woken.
+func (o *Origin) checkRestored() error { return catalog.CheckRestored(o.farm.Restored()) }
+
+func (o *Origin) restoreProblem() error {
+	if !o.farm.Status().Awake {
+		return nil
+	}
+	return o.checkRestored()
+}
+
+// admitAfterRestore refuses what the catalogue refuses while history is lost. A member with no log may be about to get a backup's.
+func (o *Origin) admitAfterRestore(ctx context.Context, command catalog.Command) error {
+	if command.Pardon || command.ID == "" && command.Sweep == nil || o.farm.Status().HasLog && o.checkRestored() == nil {
+		return nil
+	} else if err := o.confirm(ctx); err != nil {
+		return err
+	}
+	return o.checkRestored()
 }

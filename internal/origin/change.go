@@ -27,7 +27,8 @@ func (o *Origin) identify(_ *http.Request, purpose originapi.Purpose) (originapi
 		o.farm.freeingUntil.Store(new(time.Now().Add(freeingTime)))
 	}
 	status := o.farm.Status()
-	return originapi.Identity{Run: o.farm.run, Self: status.Self, Waking: !status.Awake, Farm: o.catalog.Farm(), Witness: o.witness, ShutOut: o.revokedMemberKeys()}, nil
+	return originapi.Identity{Run: o.farm.run, Self: status.Self, Waking: !status.Awake, Farm: o.catalog.Farm(), Witness: o.witness,
+		ShutOut: o.revokedMemberKeys(), Restored: o.farm.Restored()}, nil
 }
 
 // meet fails unless the farm can make a change now.

@@ -155,6 +155,9 @@ func (o *Origin) confirm(ctx context.Context) error {
 func (o *Origin) propose(ctx context.Context, command catalog.Command) (outcome catalog.Outcome, err error) {
 	ctx, cancel := context.WithTimeout(ctx, proposeTimeout)
 	defer cancel()
+	if err := o.admitAfterRestore(ctx, command); err != nil {
+		return outcome, err
+	}
 	command.Tick = o.catalog.Tick()
 	result, err := o.farm.Propose(ctx, command.Encode())
 	if err == nil {
@@ -249,12 +252,12 @@ func (o *Origin) show(receipt catalog.Receipt) {
 	}
 }
 
-// checkHistory fails if the log has lost a change. shown must be from before the catalogue was last confirmed.
+// checkHistory fails if the log has lost a change, or may have. shown must be from before the catalogue was last confirmed.
 // A pair confirms a lookup without its other member, so the change may also be among the entries that are pending here.
 func (o *Origin) checkHistory(shown *catalog.Receipt) error {
 	isShown := func(entry []byte) bool { return shown.ID != "" && shown.Of(catalog.IDOf(entry)) }
 	if shown != nil && o.catalog.Lacks(*shown) && !slices.ContainsFunc(o.farm.Pending(), isShown) && o.catalog.Lacks(*shown) {
 		return catalog.ErrHistoryLost
 	}
-	return o.catalog.CheckHistory()
+	return cmp.Or(o.checkRestored(), o.catalog.CheckHistory())
 }

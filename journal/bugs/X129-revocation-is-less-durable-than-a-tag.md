@@ -18,7 +18,11 @@ One member's copy counted as success. In the second case, no machine that runs h
 `revoke` exits 75 until two members have saved it, unless the farm has only one. It still takes effect at once wherever it arrives. A member
 takes another's revocations before its log, so a replaced one has them before it wakes.
 
-The restore stays open. An origin on that backup has the same disk and hears the same messages whether or not the key was revoked
+A farm that is restored from a copy by `backup` [knows that](X103-every-copy-rolled-back.md). It takes no change until `forget --lost-history`, and each refusal
+names the backup's time and asks for the later revocations. `revoke` works meanwhile.
+
+The key can still read, and a publisher's key can accept the loss itself. Asking for the farm's key there would close the second part, but that
+key is kept offline, and 0.5.0's manual gives the command a pipeline's key. An origin on that backup has the same disk and hears the same messages whether or not the key was revoked
 afterwards, so it can refuse the key in one case only by refusing it in both. The farm now says what it may have forgotten: in the log of an
 origin that starts on a backup, in the answer of `forget --lost-history`, and in the steps for a restore.
 
@@ -35,4 +39,5 @@ the revocation.
 ## Test
 
 `test/known/fixed/x129-revocation-on-one-member-is-lost.sh` and `TestARevocationOutlastsRestartsAndRestores`.
-`test/known/x129-restore-brings-back-revoked-key.sh` is expected to fail.
+`test/known/fixed/x129-revoked-key-changes-restored-farm.sh` failed without the mark.
+`test/known/x129-restore-brings-back-revoked-key.sh` shows the reading, and is expected to fail.

@@ -27,6 +27,9 @@ The other members did not even have to be down. They call once a second, as host
 So a member or a host with a receipt that is running and can reach it is normally heard first. That is a wait and no proof: a caller whose dial hangs, as when the origin's machine was off, can take some seconds longer.
 Names do not wait.
 
+A copy that `backup` has made is [marked](X103-every-copy-rolled-back.md), so an origin on it gives no tag until a peer has brought the later log, or the operator has accepted the loss.
+`fixed/x62-lone-backup-answers-alone.sh` shows that, and failed without the mark. The rest of this file is about snapshots and `cp`.
+
 ## How the rest is loud
 
 - At each start alone with tags, the origin warns that nothing confirms them, and names its last move and the cure. It cannot know whether it is on a snapshot, so every lone origin logs this line.

@@ -105,6 +105,9 @@ func TestBackupsTakenUnderLoadRestoreTheFarm(t *testing.T) {
 			// Nothing is left but one backup.
 			must.Pass(t, o.Hosts.Kill(), os.RemoveAll(o.Hosts[0].Data), os.RemoveAll(o.path("b2")))
 			o.restoreFarm("b3")
+			o.comesToSay("farm", "restored from the backup of")
+			o.fails("attach latest --vm new --confirmed", 75, "--lost-history")
+			o.eventually("forget --lost-history", "revoked after its backup of")
 			if len(o.Origins) > 1 {
 				o.eventually("images --check")
 			}

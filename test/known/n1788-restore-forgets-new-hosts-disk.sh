@@ -1,6 +1,6 @@
 #!/bin/bash
 # N1788, promise 6: after a restore, a host loses a removed image only if it stays off for over 7 days. The farm is restored from a
-# backup older than its only host, which is off. The host's image is published again and removed, and gc frees it at once.
+# snapshot older than its only host, which is off. The host's image is published again and removed, and gc frees it at once.
 # Cause: State.lastDoubt counts a restart before the binding only if a known host has missed it, or a loss has been accepted.
 # CONTROL=1 runs `forget --lost-history` after the restore, as the manual says.
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.

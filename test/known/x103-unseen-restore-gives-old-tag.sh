@@ -1,6 +1,6 @@
 #!/bin/bash
-# X103, promise 7: every member is restored from a backup, and no host that heard of the later rollback calls. The old tag is confirmed.
-# See journal/bugs/X103-every-copy-rolled-back.md. CONTROL=1 leaves one origin its disk.
+# X103, promise 7: every member is restored from a copy that `backup` has not made, and no host that heard of the later rollback calls.
+# The old tag is confirmed. See journal/bugs/X103-every-copy-rolled-back.md. CONTROL=1 leaves one origin its disk.
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
 [ -n "${ISOLATED:-}" ] || { unshare -n true || exit 2; ISOLATED=1 exec unshare -n bash "$0" "$@"; }
 ip link set lo up; PORT=26600

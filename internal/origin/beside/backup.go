@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/council"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/statefile"
@@ -89,7 +90,7 @@ func (f Folder) copyFrom(ctx context.Context, backup *store.Backup, dir string, 
 		if err := backup.CopyFiles(ctx, "", ".json"); err != nil {
 			return err
 		}
-		err := council.CopyLog(vfs.OS, dir, f.Dir) // its two files may just have been caught at different ages
+		err := council.BackUpLog(vfs.OS, dir, f.Dir, catalog.New(time.Now), began) // its two files may just have been caught at different ages
 		if errors.Is(err, statefile.ErrDamaged) || errors.Is(err, syscall.EIO) {
 			return nil
 		}

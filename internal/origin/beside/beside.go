@@ -2,6 +2,7 @@
 package beside
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -102,6 +103,12 @@ func (f Folder) readToBind() (saved, error) {
 		return s, err
 	}
 	s.settle()
+	if s.hasLog {
+		taken, err := council.RestoredIn(f.FS, f.Dir, s.Catalog)
+		if err := cmp.Or(err, catalog.CheckRestored(taken)); err != nil {
+			return s, err
+		}
+	}
 	named := len(slices.Compact(slices.Sorted(slices.Values(f.Origins))))
 	if max(named, s.members) > 1 && (!s.hasLog || named > s.members || !store.Claimed(f.FS, f.Dir)) {
 		return s, retry.Later(fmt.Errorf("only the farm's log can say whether a name is free, and no origin of that farm runs on %s: "+

@@ -35,6 +35,7 @@ type logRecord struct {
 	Commit  uint64         `json:"commit"`
 	Entries []member.Entry `json:"entries"`
 	Format  int            `json:"format,omitempty"`
+	Backup  member.Backup  `json:"backup,omitzero"`
 }
 
 // baseName identifies the state that a log's entries follow.
@@ -82,7 +83,7 @@ func (f *files) read() (member.Log, error) {
 	if !log.Rebase(state.State) {
 		log = member.Log{Base: state.State, Term: max(tail.Term, state.Term), Commit: state.Index}
 	}
-	log.Format = tail.Format
+	log.Format, log.Backup = tail.Format, tail.Backup
 	return log, nil
 }
 
@@ -110,7 +111,7 @@ func (f *files) write(log *member.Log) error {
 			return err
 		}
 	}
-	if err := statefile.Write(f.fs, logPath, version, logRecord{serial, base, log.Term, log.Commit, log.Entries, log.Format}); err != nil {
+	if err := statefile.Write(f.fs, logPath, version, logRecord{serial, base, log.Term, log.Commit, log.Entries, log.Format, log.Backup}); err != nil {
 		return err
 	}
 	f.serial, f.base = serial, base
@@ -139,17 +140,6 @@ func Load(disk vfs.FS, dir string, machine Machine) (seats []Seat, pending [][]b
 		return nil, nil, err
 	}
 	return log.Replay(machine)
-}
-
-// CopyLog durably replaces the log in one folder with that of another, whose member may be running. It does nothing if that has none.
-func CopyLog(disk vfs.FS, from, to string) error {
-	log, err := readBeside(disk, from)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return (&files{fs: disk, dir: to}).write(&log)
 }
 
 // readBeside is read for another process than the folder's member.

@@ -52,6 +52,15 @@ func (c *Client) Pardon(ctx context.Context) error {
 	return err
 }
 
+// Restored returns the time of the backup whose restore awaits a Pardon, or zero.
+func (c *Client) Restored(ctx context.Context) (taken time.Time, _ error) {
+	q, err := c.convene(ctx, 1, Purpose{})
+	for _, who := range q.who {
+		taken = cmp.Or(taken, who.Restored)
+	}
+	return taken, err
+}
+
 // Who picks hosts: those with an address or an ID or, if that is "", those that have been silent for some of the farm's running time.
 type Who struct {
 	Name      string        `json:"name,omitempty"`

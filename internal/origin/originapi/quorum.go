@@ -42,6 +42,8 @@ type Identity struct {
 	Waking  bool           `json:"waking,omitempty"` // it has yet to enter a log, and so makes no change
 	// ShutOut has the revocations of keys that members have used. A command keeps none, and must not send images to such an origin.
 	ShutOut []keys.Revocation `json:"shut_out,omitempty"`
+	// Restored is the time of the backup that its log is from, until another member or the operator vouches for that.
+	Restored time.Time `json:"restored,omitzero"`
 }
 
 // A Quorum is the origins that answered a command.

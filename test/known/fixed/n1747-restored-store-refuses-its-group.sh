@@ -32,6 +32,6 @@ into_store() { U=1300 ./as publish "$1.raw" --format raw --name "$1" --store sA;
 await 10 into_store rc1 && await 10 ./as tag rc1 latest && ./as backup --store sA --out backups/1 &>last.log || broken "the first publish or the backup"
 stop A; [ "$CONTROL" != 1 ] || { rm -r backups/1; cp -a sA backups/1; }
 rm -r sA; cp -a backups/1 sA; chmod 770 sA # as StateDirectoryMode does
-member origin A; await 10 ./as tag rc1 stable || broken "the restore"
+member origin A; await 10 ./as forget --lost-history && await 10 ./as tag rc1 stable || broken "the restore"
 into_store rc2 &>said || wrong "exit $?: $(tail -n 1 said)"
 right "the group can publish into the restored store"

@@ -8,7 +8,7 @@ ip link set lo up; PORT=28220
 . "$(dirname "$0")/../farm.bash"
 export SWARMBOOT_DATA=$W/n1
 must() { await 30 "$SB" "$@" || broken "$*"; }
-farm $A $B; origin A; origin B; pub other; pub base; must backup --store sA --out backup
+farm $A $B; origin A; origin B; pub other; pub base; stop A; cp -a sA backup; origin A
 must rm base; must gc --grace 0; must images --check
 stop A B; mv sB old; rm -r sA; cp -a backup sA; origin A; origin B; node 1; must images --check
 disk=$("$SB" attach base --vm job) || broken attach

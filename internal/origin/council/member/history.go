@@ -28,11 +28,12 @@ func (m *Member) adopt(reply *Reply) {
 			return
 		}
 	}
+	backup := m.backupAfterTaking(&reply.From)
 	m.failure = m.supplant(*log)
 	if m.failure != nil {
 		return
 	}
-	m.withheldUntil = 0
+	m.withheldUntil, m.backup = 0, backup
 	m.updateLinks()
 	if mine.Era != theirs.Era {
 		m.config.Logger.Info("took the log from another member", "log", theirs.Era.Log, "epoch", theirs.Era.Epoch, "index", theirs.Last.Index)

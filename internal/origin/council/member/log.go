@@ -87,6 +87,7 @@ type Log struct {
 	Term    uint64  `json:"term"`
 	Commit  uint64  `json:"commit"`
 	Format  int     `json:"-"` // the machine's, in a log that is to be saved
+	Backup  Backup  `json:"-"` // the member's, likewise
 }
 
 func (l *Log) exists() bool { return l.Base.Era.Log != "" }

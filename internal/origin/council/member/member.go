@@ -45,10 +45,11 @@ type Member struct {
 	seed   []byte
 	now    time.Duration
 
-	log      Log   // as it is in memory, which may be ahead of the disk
-	state    State // what has been applied to the machine
-	nextBase State // the snapshot that the next compaction makes the base
-	damage   error // why the disk's log could not be read, until another replaces it
+	log      Log    // as it is in memory, which may be ahead of the disk
+	state    State  // what has been applied to the machine
+	nextBase State  // the snapshot that the next compaction makes the base
+	damage   error  // why the disk's log could not be read, until another replaces it
+	backup   Backup // that the log has come from
 	// startedAlone is set from a start on a lone origin's log until the operator forces an epoch.
 	startedAlone bool
 	startedBlank bool // see Status
@@ -70,7 +71,7 @@ func Start(config Config, saved Log, damage error) (*Member, error) {
 			return nil, err
 		}
 	}
-	m.startedAlone = m.state.lone()
+	m.startedAlone, m.backup = m.state.lone(), saved.Backup
 	if config.Seed != nil {
 		m.seed = config.Seed()
 	}
@@ -89,6 +90,7 @@ type Work struct {
 // Flush acts on all that has happened since the last one.
 func (m *Member) Flush() Work {
 	m.chooseAddrs()
+	m.considerBackup()
 	m.considerLogs()
 	for m.seated != nil {
 		m.advanceRequests()
@@ -207,6 +209,7 @@ func (m *Member) head() head {
 
 func (m *Member) report() report {
 	r := report{Run: m.run, Format: m.config.Format, Gate: m.gate, Addrs: m.addrs, Head: m.head(), Saved: m.durable >= m.needed, Damaged: m.damage != nil}
+	r.Backup = m.Backup()
 	if err := m.diskTrouble(); err != nil {
 		r.Disk = err.Error()
 	}

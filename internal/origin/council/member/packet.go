@@ -41,6 +41,7 @@ type report struct {
 	Addrs     []string `json:"addrs,omitempty"` // at which it has been reached
 	ID        uint64   `json:"id,omitempty"`    // its seat, or 0 while it wakes
 	Head      head     `json:"head"`
+	Backup    Backup   `json:"backup,omitzero"`
 	Saved     bool     `json:"saved,omitempty"`   // its whole log is on its disk
 	Disk      string   `json:"disk,omitempty"`    // why it cannot save
 	Failure   string   `json:"failure,omitempty"` // why it could not found a log

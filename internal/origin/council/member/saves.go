@@ -58,7 +58,7 @@ func (m *Member) dueSave() *Log {
 	}
 	m.saving, m.saveBegan = m.version, m.now
 	log := m.log
-	log.Format = m.config.Machine.Format()
+	log.Format, log.Backup = m.config.Machine.Format(), m.Backup()
 	return &log
 }
 
