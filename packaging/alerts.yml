@@ -30,8 +30,11 @@ groups:
         annotations:
           summary: Origin {{ $labels.instance }} has lacked an image for half an hour.
 
+      # An origin that returns from a pause or a cut counts old events, which their ages tell from new ones.
       - alert: SwarmbootGuestErrors
-        expr: max by (job) (increase(swarmboot_farm_failed_reads_total[5m]) + increase(swarmboot_farm_failed_writes_total[5m])) > 0
+        expr: >-
+          max by (job) (increase(swarmboot_farm_failed_reads_total[5m]) + increase(swarmboot_farm_failed_writes_total[5m])
+          unless swarmboot_farm_failure_age_seconds > 300) > 0
         labels: {severity: critical}
         annotations:
           summary: Guests have had I/O errors. `swarmboot farm` names them.
@@ -41,7 +44,7 @@ groups:
         annotations:
           summary: A guest's read has waited for {{ $value | humanizeDuration }}. `swarmboot farm` says for whom.
       - alert: SwarmbootSlowReads
-        expr: max by (job) (increase(swarmboot_farm_slow_reads_total[5m])) > 0
+        expr: max by (job) (increase(swarmboot_farm_slow_reads_total[5m]) unless swarmboot_farm_slow_read_age_seconds > 300) > 0
         labels: {severity: warning}
         annotations:
           summary: Guests' reads have taken over 2 s.

@@ -42,6 +42,18 @@ tests:
       - {eval_time: 50h, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{labels: '{}', value: 1}]}
       - {eval_time: 50h5m, expr: ALERTS, exp_samples: []}
 
+  - name: an origin that hears of old trouble raises no alert, and one that hears of new trouble does
+    interval: 1m
+    input_series:
+      - {series: 'swarmboot_farm_failed_reads_total{job="farm",instance="o1"}', values: 0x19 1x19 2}
+      - {series: 'swarmboot_farm_failed_writes_total{job="farm",instance="o1"}', values: 0x40}
+      - {series: 'swarmboot_farm_slow_reads_total{job="farm",instance="o1"}', values: 0x19 1x19 2}
+      - {series: 'swarmboot_farm_failure_age_seconds{job="farm",instance="o1"}', values: 1e6x19 900+60x19 1}
+      - {series: 'swarmboot_farm_slow_read_age_seconds{job="farm",instance="o1"}', values: 1e6x19 900+60x19 1}
+    promql_expr_test:
+      - {eval_time: 39m, expr: 'count_over_time(ALERTS[1h])', exp_samples: []}
+      - {eval_time: 40m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{labels: '{}', value: 2}]}
+
   - name: each trouble has its alert
     interval: 1m
     input_series:

@@ -2,6 +2,8 @@ package monitor
 
 import (
 	"context"
+	"math"
+	"time"
 
 	"swarmboot/internal/origin/dashboard"
 	"swarmboot/internal/origin/dashboard/page"
@@ -44,6 +46,14 @@ func originMetrics(m *metrics, v dashboard.View) {
 	}
 	m.traffic("farm", v.Total.FromPeers, v.Total.FromOrigins, v.Total.Reads, v.Total.FailedWrites)
 	m.inProgress("farm", v.Counts.Waiting, v.Counts.WaitingFor)
+	age := func(event time.Time) float64 {
+		if event.IsZero() {
+			return math.Inf(1)
+		}
+		return v.Taken.Sub(event).Seconds()
+	}
+	m.gauge("farm_slow_read_age_seconds", "The time since a guest's read last took over 2 s.", age(v.LastSlowRead))
+	m.gauge("farm_failure_age_seconds", "The time since a guest's read or write last failed.", age(v.LastFailure))
 	c := v.Counts
 	for state, count := range map[string]int{"ok": c.Up - c.Slow - c.Faulty, "slow": c.Slow, "faulty": c.Faulty, "missing": c.Missing, "drained": c.Drained} {
 		m.gauge("farm_hosts", "Hosts that the origin knows.", count, label("state", state))

@@ -1,63 +1,57 @@
 package origin
 
 import (
+	"errors"
 	"maps"
-	"reflect"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"swarmboot/internal/origin/dashboard"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/retry"
-	"swarmboot/internal/platform/statefile"
 )
 
 const (
 	racksFile    = "racks.json"
 	racksVersion = 1
+	endedFile    = "ended.json"
+	endedVersion = 1
 	// musterPause is the least time between looks at the catalogue's hosts, for each of them.
 	musterPause = 500 * time.Microsecond
 	// memoPause is the least time between saves, for each host in the file. That bounds the writes to a few hundred kB a second.
 	memoPause = 5 * time.Millisecond
+	// endedPause is the same for each VM that has ended.
+	endedPause = 3 * time.Millisecond
 )
 
-// rememberHosts carries the watcher's memos over restarts, and lists the hosts that have not come back. The catalogue knows which there are.
+// rememberHosts carries the watcher's memos and ended VMs over restarts, and lists the hosts that have not come back. The catalogue knows which there are.
 func (o *Origin) rememberHosts(path string) {
 	if o.witness { // no host calls it
 		return
 	}
-	var saved []dashboard.Memo
-	recall := o.watcher.BeginRecall() // check-ins and lookups do not wait for the file, which is large in a large farm
-	save := func() (err error) {
-		if now := o.watcher.Memos(); !reflect.DeepEqual(now, saved) {
-			err = statefile.Write(o.disk, path, racksVersion, now)
-			if err == nil {
-				saved = now
-			}
-		}
-		return err
-	}
+	// Without the first file hosts are missing, in no rack. Without the second, images' figures are marked as partial.
+	hosts := memoFile[[]dashboard.Memo]{disk: o.disk, path: path, version: racksVersion, current: o.watcher.Memos,
+		pause: func(memos []dashboard.Memo) time.Duration { return time.Duration(len(memos)) * memoPause }}
+	ended := memoFile[dashboard.Past]{disk: o.disk, path: filepath.Join(o.dir, endedFile), version: endedVersion, current: o.watcher.Past,
+		pause: func(past dashboard.Past) time.Duration { return time.Duration(len(past.Ended)) * endedPause }}
+	recall := o.watcher.BeginRecall() // check-ins and lookups do not wait for the files, which are large in a large farm
 	o.tasks.Go(func() {
-		saved, _ = statefile.Read[[]dashboard.Memo](o.disk, path, racksVersion) // without it they are missing, in no rack
-		recall(saved)
+		recall(hosts.load(), ended.load())
+		defer func() { _ = ended.save() }()
 		muster := muster{expected: map[string]bool{}}
 		muster.known, _ = o.listedHosts()
 		if !retry.Sleep(o.ctx, returnTime) {
 			return
 		}
 		o.followHosts(&muster)
-		lastSave := time.Now()
 		o.every(dashboard.Period, "save the hosts' labels and troubles", func() error {
 			if time.Since(muster.looked) > time.Duration(len(muster.known))*musterPause {
 				o.followHosts(&muster)
 			}
-			if time.Since(lastSave) < time.Duration(len(saved))*memoPause {
-				return nil
-			}
-			lastSave = time.Now()
-			return save()
+			return errors.Join(hosts.saveIfDue(), ended.saveIfDue())
 		})
-		_ = save() // only what operators see depends on it
+		_ = hosts.save() // only what operators see depends on it
 	})
 }
 

@@ -23,8 +23,7 @@ also covers the third release's `commit` against an upgraded origin.
 
 ## Test
 
-`test/known/fixed/n371-*.sh`, which builds 352526e. It fails without the fix. It must win a race to cut the commit off, and is
-skipped if it loses six times.
+`test/known/fixed/n371-*.sh`, which builds 352526e. It fails without the fix. [N2230](N2230-old-commit-is-cut-off-by-a-race.md) says how it cuts the commit off.
 
 ## Cost
 

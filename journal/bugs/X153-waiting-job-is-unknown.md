@@ -17,12 +17,12 @@ A host reports disks, and a waiting job has none yet. Two checks of an origin ca
 A job says after a second that it waits. `farm` lists witnesses, and drops a problem that is word for word another; that was not tried after a
 restore.
 
-Still open: `farm --vm` does not know a waiting job. That needs a new kind of entry in hosts' reports, which was not built.
+A host now also reports the VMs that wait for an image, and `farm --vm` shows them. They count in no figure.
 
 ## Cost
 
-None.
+A report grows by about 350 bytes for each waiting job, of which it lists at most 256.
 
 ## Test
 
-`test/known/fixed/x153-*.sh`. `test/known/x153-*.sh` is expected to fail.
+`test/known/fixed/x153-*.sh`. Each failed before its fix.

@@ -103,11 +103,18 @@ func (d *DetachedVMs) HeardBy(origin string) time.Time {
 // NoteHeard implements originapi.Receipts.
 func (d *DetachedVMs) NoteHeard(origin string, before time.Time) {
 	was := d.HeardBy(origin)
-	if !slices.ContainsFunc(d.List(), func(vm originapi.VM) bool { return !vm.Withdrawn.Before(was) && vm.Withdrawn.Before(before) }) {
+	// The time names the last such VM, so that a restarted origin can tell whether it still has that one.
+	upTo := was
+	for _, vm := range d.List() {
+		if !vm.Withdrawn.Before(upTo) && vm.Withdrawn.Before(before) {
+			upTo = vm.Withdrawn.Add(time.Nanosecond)
+		}
+	}
+	if upTo.Equal(was) {
 		return // an idle node writes nothing
 	}
 	d.saved.Update(func(u unheardVMs) unheardVMs {
-		heard := map[string]time.Time{origin: before}
+		heard := map[string]time.Time{origin: upTo}
 		for _, other := range d.origins {
 			heard[other] = cmp.Or(heard[other], u.Heard[other])
 		}

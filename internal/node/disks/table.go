@@ -57,6 +57,7 @@ type Table struct {
 	detached *DetachedVMs
 	overlays *overlay.Budget
 	requests *device.Budget
+	awaiting sync.Map // its keys are the *originapi.VM that Awaiting lists
 
 	// Serve sets these two.
 	images Images

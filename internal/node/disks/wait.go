@@ -17,6 +17,9 @@ import (
 // rewaitPause follows a lookup that has belied the hint that an image is there.
 const rewaitPause = 250 * time.Millisecond
 
+// maxAwaitingListed is more than any host runs. It keeps the host's reports small, however many jobs wait.
+const maxAwaitingListed = 256
+
 // unresolved is the failure of a lookup that a longer wait may mend. The attach has changed nothing then.
 type unresolved struct{ error }
 
@@ -67,7 +70,22 @@ func (t *Table) awaitImages(ctx context.Context, wanted []wantedDisk, a nodeapi.
 		if w.blank() {
 			return nil
 		}
-		return t.images.Await(ctx, w.ref, w.image, a, func() { absent.Store(true) })
+		vm := &originapi.VM{Name: a.VM, Image: w.image, Attached: time.Now()}
+		defer t.awaiting.Delete(vm)
+		return t.images.Await(ctx, w.ref, w.image, a, func() {
+			absent.Store(true)
+			t.awaiting.Store(vm, nil)
+		})
 	})
 	return absent.Load(), err
+}
+
+// Awaiting lists the VMs that have no disk yet, each with an image that it waits for.
+func (t *Table) Awaiting() (vms []originapi.VM) {
+	for key := range t.awaiting.Range {
+		if vm, ok := key.(*originapi.VM); ok && len(vms) < maxAwaitingListed {
+			vms = append(vms, *vm)
+		}
+	}
+	return vms
 }

@@ -25,7 +25,7 @@ func (w *Watcher) count(h *host, report originapi.Report, at time.Time) {
 	if !report.Dated.IsZero() {
 		h.lags = appendBounded(h.lags, at.Sub(report.Dated), maxLags)
 	}
-	if first {
+	if first && !h.knowsLastTold(report.ToldDetached) {
 		w.noteForgotten(h.onOwnClock(report.ToldDetached))
 	}
 	if first && older {

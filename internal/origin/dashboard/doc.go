@@ -6,9 +6,9 @@
 // Hosts report to every origin once a second. An origin remembers at most 20,000 VMs that have ended. Trouble that has passed stays
 // visible for a minute, a VM that ended in trouble for an hour, and a missing host for a day.
 //
-// When an origin restarts, it keeps each host's last report, from which its counts start, and forgets the VMs that had ended well. It marks
-// a storm of which it may lack some VMs as "in part", and that image's whole wait as unknown. It counts an event when it hears of it, so an
-// alert can fire again when an origin returns from a pause or a cut.
+// When an origin restarts, it keeps each host's last report, from which its counts start, and the VMs that had ended. A kill loses those
+// that ended since its last save, which is a second ago with 300 VMs and a minute with 20,000. It marks a storm of which it may lack
+// some VMs as "in part", and that image's whole wait as unknown. It counts an event when it hears of it, and dates it by the host's report.
 //
 // # How a boot is timed
 //

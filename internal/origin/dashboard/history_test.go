@@ -80,13 +80,8 @@ func TestTheSearchKeepsTheBestFit(t *testing.T) {
 	}
 }
 
-// restartOrigin replaces the watcher with one that has only its memos, as they come back from a file.
-func (f *fixture) restartOrigin() {
-	var memos []Memo
-	must.Pass(f.t, json.Unmarshal(must.Get(json.Marshal(f.watcher.Memos())), &memos))
-	f.watcher = New(f)
-	f.watcher.BeginRecall()(memos)
-}
+// restartOrigin replaces the watcher with one that has only its memos.
+func (f *fixture) restartOrigin() { f.restartWith(Past{}) }
 
 func TestTroubleOutlastsTheOrigin(t *testing.T) {
 	watching(t, 1, func(f *fixture) {
@@ -182,7 +177,7 @@ func TestTheFirstReleasesMemosAreRead(t *testing.T) {
 		var memos []Memo
 		must.Pass(t, json.Unmarshal([]byte(`[{"addr":"a:1","rack":"r1"},{"addr":"b:1","rack":"r2","drain":"drained"},{"addr":"forgotten:1"}]`), &memos))
 		f.watcher = New(f)
-		f.watcher.BeginRecall()(memos)
+		f.watcher.BeginRecall()(memos, Past{})
 		f.watcher.Expect("a:1", false)
 		f.watcher.Expect("b:1", false)
 		f.expect("hosts", f.view().Hosts, "[{a:1   r1 missing not checked in for 0s 0} {b:1   r2 drained  0}]")

@@ -73,12 +73,13 @@ func (w *Watcher) Memos() []Memo {
 	return memos
 }
 
-// BeginRecall holds up all other methods until recall has been given the last run's memos. It must come before Run and View.
+// BeginRecall holds up all other methods until recall has been given the last run's memos and past. It must come before Run and View.
 // A host is listed only once it checks in, or is expected.
-func (w *Watcher) BeginRecall() (recall func([]Memo)) {
+func (w *Watcher) BeginRecall() (recall func([]Memo, Past)) {
 	w.mu.Lock()
-	return func(memos []Memo) {
+	return func(memos []Memo, past Past) {
 		defer w.mu.Unlock()
+		w.recallPast(past)
 		for _, memo := range memos {
 			w.recalled[memo.Addr] = memo
 		}
@@ -141,7 +142,15 @@ func (w *Watcher) add(addr string) *host {
 		h.unheardSince = since
 	}
 	h.disksAsOf, h.statedDrains = memo.DisksAsOf, memo.StatedDrains
+	for _, vm := range w.ended { // which the host may report once more
+		if vm.Host == addr && !vm.orphaned {
+			h.detached[keyOf(vm.VM)] = vm
+		}
+	}
 	for _, saved := range memo.VMs {
+		if h.detached[keyOf(saved.VM.VM)] != nil {
+			continue
+		}
 		vm := new(saved.VM)
 		vm.began, vm.carried, vm.recalled = min(vm.Since().UnixNano(), since.UnixNano()), saved.Carried, true
 		if vm.Ended {

@@ -83,7 +83,7 @@ func TestAStormIsPartialIfAnyOfItsBootsMayBeForgotten(t *testing.T) {
 		"its VM had ended before the publish": {func(f *fixture) { f.report(1, originapi.Report{ToldDetached: f.started.Add(-time.Hour)}) }, false},
 	} {
 		watching(t, 0, func(f *fixture) {
-			f.watcher.BeginRecall()([]Memo{{Member: grid.Member{Addr: addr(1)}}})
+			f.watcher.BeginRecall()([]Memo{{Member: grid.Member{Addr: addr(1)}}}, Past{})
 			f.publish("rc")
 			f.images[0].Published = f.started.Add(-time.Minute)
 			for host := range 2 {

@@ -77,17 +77,23 @@ func (w *Watcher) snapshot(query originapi.WatchQuery, key keys.Trust) (View, []
 	w.look()
 	// JSON shows lists as lists even when they are empty.
 	v := View{Taken: time.Now(), Started: w.started, Total: w.total, Samples: append([]Sample{}, w.samples...),
-		Hosts: make([]Host, 0, len(w.hosts)), Booting: []VM{}, Failing: []VM{}, Named: []VM{}, wholeSince: w.wholeSince()}
+		Hosts: make([]Host, 0, len(w.hosts)), Booting: []VM{}, Failing: []VM{}, Named: []VM{}, LastTrouble: w.dropped, wholeSince: w.wholeSince()}
 	if query.Disks {
 		v.Disks, v.DiskLists = w.disks(query.Image), w.diskLists()
 	}
 	suspectedBy, warmth, sites, attached, up := map[string]int{}, map[string]Warmth{}, siteSums{}, 0, 0
 	for _, h := range w.hosts {
 		attached += len(h.vms)
+		v.add(h.Incidents)
 		if !h.serves() {
 			continue
 		}
 		up++
+		for _, vm := range h.Report.Awaiting {
+			if vm.Name == query.VM {
+				v.Named = append(v.Named, VM{VM: vm, Host: h.Addr, Hostname: h.Report.Hostname, Site: h.Site, Rack: h.Rack, Awaiting: true})
+			}
+		}
 		for _, suspect := range h.Report.Suspects {
 			suspectedBy[suspect]++
 		}

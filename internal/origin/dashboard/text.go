@@ -131,6 +131,10 @@ func hostLabel(name, addr string) string { return plain(strings.TrimSpace(name +
 
 // WriteText says where a VM's waiting went.
 func (vm VM) WriteText(w io.Writer) {
+	if vm.Awaiting {
+		fmt.Fprintf(w, "VM %s on %s has waited for image %s since %s\n", plain(vm.Name), plain(vm.Host), plain(vm.Image), vm.Since().Local().Format(time.DateTime))
+		return
+	}
 	fmt.Fprintf(w, "VM %s on %s, image %s, attached %s\n", plain(vm.Name), plain(vm.Host), plain(vm.Image), vm.Since().Local().Format(time.DateTime))
 	fmt.Fprintf(w, "  boot    %s, %s\n", vm.BootTime(), vm.State())
 	fmt.Fprintf(w, "  reads   %d: median %s, p99 %s, worst %s; %d over 2 s, %d failed\n",

@@ -33,8 +33,24 @@ type View struct {
 	Disks       Disks               `json:"disks,omitzero"`       // if the query asked for them
 	DiskLists   map[string]DiskList `json:"disk_lists,omitempty"` // likewise, by host
 	Samples     []Sample            `json:"samples"`              // one each Period, oldest first
+	LastTrouble
 
 	wholeSince time.Time // see Watcher.wholeSince
+}
+
+// LastTrouble says when any guest last had each kind of trouble, however late the origin heard of it.
+type LastTrouble struct {
+	LastSlowRead time.Time `json:"last_slow_read,omitzero"`
+	LastFailure  time.Time `json:"last_failure,omitzero"`
+}
+
+func (t *LastTrouble) add(host Incidents) {
+	if host.SlowRead.After(t.LastSlowRead) {
+		t.LastSlowRead = host.SlowRead
+	}
+	if host.Failed.After(t.LastFailure) {
+		t.LastFailure = host.Failed
+	}
 }
 
 // Counts sizes the farm. A host is Up, Missing or Drained. One that is Up may be Slow or Faulty.

@@ -25,7 +25,8 @@ type VM struct {
 	Site        string    `json:"site,omitempty"`
 	Rack        string    `json:"rack,omitempty"`
 	HostMissing bool      `json:"host_missing,omitempty"`
-	Ended       bool      `json:"ended,omitempty"` // detached. If it is still Booting, that was cut short, and Boot is a lower bound
+	Awaiting    bool      `json:"awaiting,omitempty"` // its image is not published yet, so it has no disk
+	Ended       bool      `json:"ended,omitempty"`    // detached. If it is still Booting, that was cut short, and Boot is a lower bound
 	EndedAt     time.Time `json:"ended_at,omitzero"`
 	Interrupted bool      `json:"interrupted,omitempty"` // by a restart, and has read nothing since. Boot is a lower bound
 	// Its share of what its host received while it was busy.

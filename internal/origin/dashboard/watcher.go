@@ -42,6 +42,7 @@ type Watcher struct {
 	recalled  map[string]Memo // of the hosts that are not listed yet
 	ended     []*VM           // oldest first
 	forgotten time.Time       // see noteForgotten
+	dropped   LastTrouble     // of the hosts that are no longer listed
 	total     Sample          // since started
 	sampled   Sample          // total, as it was at the end of the last sample
 	samples   []Sample        // oldest first
@@ -144,6 +145,7 @@ func (w *Watcher) drop(h *host) {
 		vm.orphaned = true
 	}
 	w.end(h.vms)
+	w.dropped.add(h.Incidents)
 	delete(w.hosts, h.Addr)
 }
 

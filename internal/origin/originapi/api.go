@@ -165,6 +165,8 @@ type Report struct {
 	Busy bool `json:"busy,omitempty"`
 	// Detached has the last figures of detached VMs, the oldest first. Follow leaves out those that an origin has heard.
 	Detached []VM `json:"detached,omitempty"`
+	// Awaiting has the VMs that wait for an image to be published, with only their Name, that Image, and the wait's start as Attached.
+	Awaiting []VM `json:"awaiting,omitempty"`
 	// Images is by name, for those that the host has placed and still holds, or is warming. One that has failed does not fit its cache.
 	Images map[string]WarmState `json:"images,omitempty"`
 	// Warmed is by the IDs of the latest orders.
