@@ -11,12 +11,16 @@ import (
 	"time"
 
 	"swarmboot/internal/node/hypervisor"
+	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/platform/lazy"
+	"swarmboot/internal/platform/vfs"
 )
 
 // libvirtHookCommand takes the arguments of libvirt's QEMU hook, and the domain's XML on its input.
 // libvirt kills a guest whose hook fails, so the config file is read only by the commands that the hook runs.
+//
+// libvirt calls restore, if it has saved memory, and then prepare and started. It calls stopped and release after any stop or failed start.
 type libvirtHookCommand struct {
 	Domain    string   `arg:"" help:"The domain's name."`
 	Operation string   `arg:"" help:"What libvirt is doing with it."`
@@ -25,7 +29,7 @@ type libvirtHookCommand struct {
 
 func (c *libvirtHookCommand) Run(e *env) error {
 	act := map[string]func(*env, hypervisor.Domain) error{
-		"prepare": c.prepare, "release": c.release, "restore": refuseOldMemory, "migrate": refuseOldMemory,
+		"restore": c.restore, "prepare": c.prepare, "started": c.started, "stopped": c.stopped, "release": c.release, "migrate": refuseMigration,
 	}[c.Operation]
 	domain, err := hypervisor.ReadDomain(os.Stdin)
 	switch {
@@ -47,28 +51,147 @@ func (c *libvirtHookCommand) prepare(e *env, domain hypervisor.Domain) error {
 	if err := os.MkdirAll(filepath.Dir(disk.Socket), 0o755); err != nil {
 		return err
 	}
-	quiet := *e
-	quiet.log = slog.New(slog.DiscardHandler)
-	if err := c.release(&quiet, domain); err != nil { // a crash of the host may have left the last disk
+	source, err := c.source(e, disk)
+	if err != nil {
 		return err
 	}
-	attach := []string{
-		"attach", "--fresh=false", "--resume=false", "--vm=" + c.vm(), "--socket=" + disk.Socket, "--socket-owner=" + cmp.Or(disk.Owner, "libvirt-qemu"),
-	}
-	if disk.Size != "" {
-		attach = append(attach, "--size="+disk.Size)
-	}
-	return runOverRestart(e, append(attach, "--", disk.Image)...)
+	attach := []string{"attach", "--fresh=false", "--vm=" + c.vm(), "--socket=" + disk.Socket, "--socket-owner=" + cmp.Or(disk.Owner, "libvirt-qemu")}
+	return runOverRestart(e, append(attach, source...)...)
 }
 
-// release uses a plain detach, which spares a disk that is kept or in use. No setting that is meant for other commands may change that.
+// source returns the arguments with which attach gives a restored guest its own disk, and any other a clean one.
+func (c *libvirtHookCommand) source(e *env, request *hypervisor.DiskRequest) ([]string, error) {
+	disk, err := c.disk()
+	if err != nil {
+		return nil, err
+	}
+	if restoring, err := disk.Restoring(); err != nil {
+		return nil, err
+	} else if restoring { // the domain may name a tag, which may have moved
+		record, err := disk.vms.Load(c.vm())
+		return []string{"--resume", "--confirmed=false", "--", record.Image}, err
+	}
+	arguments := []string{"--resume=false"}
+	if request.Size != "" {
+		arguments = append(arguments, "--size="+request.Size)
+	}
+	quiet := *e
+	quiet.log = slog.New(slog.DiscardHandler)
+	return append(arguments, "--", request.Image), c.detach(&quiet) // a save, or a crash of the host, may have left the last disk
+}
+
+func (c *libvirtHookCommand) restore(_ *env, domain hypervisor.Domain) error {
+	disk, err := c.disk()
+	if err != nil {
+		return err
+	}
+	began, saved, err := disk.Saved()
+	if !saved {
+		return cmp.Or(err, errors.New("this host no longer has the Swarmboot disk that goes with the guest's saved memory; "+
+			"`virsh managedsave-remove` lets the domain boot anew"))
+	}
+	if err := hypervisor.SystemDriver.CheckRestore(domain, began); err != nil {
+		return err
+	}
+	return disk.BeginRestore()
+}
+
+// started fails a start whose memory does not go with its disk. libvirt calls no restore for a snapshot's memory, and nothing more
+// after a restore that fails early.
+func (c *libvirtHookCommand) started(*env, hypervisor.Domain) error {
+	status, err := hypervisor.SystemDriver.Status(c.Domain)
+	if err != nil {
+		return ignoreOtherDriver(err)
+	}
+	disk, err := c.disk()
+	if err != nil {
+		return err
+	}
+	restoring, err := disk.Restoring()
+	switch old := status.HasOldMemory(); {
+	case err != nil:
+		return err
+	case old && restoring:
+		return disk.Forget()
+	case old:
+		return errors.New("the snapshot has the guest's memory, but not its Swarmboot disk; `virsh start` boots the domain anew")
+	case restoring:
+		return errors.New("a restore that failed has left the saved guest's Swarmboot disk in place; start the domain again for a clean one")
+	}
+	return nil
+}
+
+// stopped is the only step at which a save shows. It frees the socket's path, which other domains may share.
+func (c *libvirtHookCommand) stopped(e *env, domain hypervisor.Domain) error {
+	status, err := hypervisor.SystemDriver.Status(c.Domain)
+	began, saving := status.Saving()
+	if !saving {
+		return ignoreOtherDriver(err)
+	}
+	disk, err := c.disk()
+	if err != nil {
+		return err
+	}
+	if err := disk.NoteSave(began); err != nil { // release spares a kept disk too
+		return errors.Join(err, runOverRestart(e, "detach", "--keep", "--ttl=0", "--force=false", c.vm()))
+	}
+	return os.Remove(domain.Metadata.Disk.Socket)
+}
+
+// ignoreOtherDriver passes a domain that the system's libvirt does not run.
+func ignoreOtherDriver(err error) error {
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, os.ErrPermission) {
+		return nil
+	}
+	return err
+}
+
+// release ends the disk, unless a saved guest counts on it. If the node stays away, its next run does that.
 func (c *libvirtHookCommand) release(e *env, _ hypervisor.Domain) error {
-	return runOverRestart(e, "detach", "--discard=false", "--keep=false", "--force=false", c.vm())
+	disk, err := c.disk()
+	if err != nil {
+		return err
+	}
+	if _, saved, err := disk.Saved(); saved || err != nil {
+		return errors.Join(err, disk.EndRestore())
+	}
+	err = c.detach(e)
+	if !errors.Is(err, nodeapi.NodeDown) {
+		return err
+	}
+	record, unread := disk.vms.Load(c.vm())
+	if unread != nil {
+		return errors.Join(err, unread)
+	}
+	return disk.node.NotePassed(record.ID)
 }
 
-func refuseOldMemory(*env, hypervisor.Domain) error {
-	return errors.New("the domain's Swarmboot disk ends when the domain stops, and stays on its host, so the guest's memory cannot be restored or migrated; " +
-		"`virsh managedsave-remove` lets it boot anew")
+// detach is a plain one, which spares a disk that is kept or in use. No setting that is meant for other commands may change that.
+func (c *libvirtHookCommand) detach(e *env) error { return runOverRestart(e, c.detachLine()...) }
+
+func (c *libvirtHookCommand) detachLine() []string {
+	return []string{"detach", "--discard=false", "--keep=false", "--force=false", c.vm()}
+}
+
+// hookDisk is what the hook can reach of a domain's disk while the node is down.
+type hookDisk struct {
+	records.SavedGuest
+	vms  *records.VMs
+	node nodeapi.Client
+}
+
+func (c *libvirtHookCommand) disk() (hookDisk, error) {
+	line, _, err := parse(c.detachLine())
+	if err != nil {
+		return hookDisk{}, wrongValue{err}
+	}
+	node := line.Host.Detach.node()
+	vms := records.VMsIn(vfs.OS, filepath.Join(node.Data, "vms"))
+	return hookDisk{vms.SavedGuest(c.vm()), vms, node}, nil
+}
+
+func refuseMigration(*env, hypervisor.Domain) error {
+	return errors.New("the domain's Swarmboot disk stays on its host, so the guest cannot be migrated")
 }
 
 var notInVMName = lazy.Regexp(`[^A-Za-z0-9._-]+`)

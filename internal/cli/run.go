@@ -265,7 +265,7 @@ func (c *runCommand) tellNode(e *env, request nodeapi.Detach) (result nodeapi.De
 		tries++
 		return c.node().Detach(ctx, request)
 	})
-	if err != nil && request.Outcome == nodeapi.JobPassed {
+	if err != nil && request.Outcome == nodeapi.JobPassed || request.Release && request.Discard && errors.Is(err, nodeapi.NodeDown) {
 		err = errors.Join(err, c.node().NotePassed(request.ID))
 	}
 	if err != nil {

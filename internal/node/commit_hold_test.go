@@ -2,9 +2,12 @@ package node
 
 import (
 	"errors"
+	"os"
 	"testing"
 
+	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/platform/process"
 	"swarmboot/test/must"
 )
 
@@ -50,4 +53,35 @@ func TestACommittedDiskGoesUnlessAnotherHasKeptIt(t *testing.T) {
 		}
 	}
 	h.resume("wanted")
+}
+
+func TestACommittedDiskGoesAlthoughARestartCutItsCommitOff(t *testing.T) {
+	h := newFarm(t).newHost()
+	ctx := nodeapi.WithCaller(t.Context(), nodeapi.Caller{UID: os.Geteuid(), Process: process.Of(os.Getpid())})
+	disk := must.Get(h.node.disks.Attach(ctx, nodeapi.Attach{VM: "vm", Image: "rc", UntilExit: true, KeepOnFailure: true, Commits: true}))
+	kept := must.Get(h.node.disks.Detach(ctx, nodeapi.Detach{VM: "vm", ID: disk.ID, Keep: true})).Kept
+	reader := must.Get(nbd.Dial(ctx, kept.URI))
+	h.restart()
+	reader.Close()
+	released, err := h.node.disks.Detach(ctx, nodeapi.Detach{VM: "vm", ID: disk.ID, Release: true, Discard: true})
+	if err != nil || released.Kept != nil {
+		t.Errorf("the committed disk stays: %v", err)
+	}
+}
+
+func TestACommittedDiskGoesOnTheNoteOfItsJob(t *testing.T) {
+	h, j := newFarm(t).newHost(), newJob(t)
+	h.committing(j, "killed")
+	for _, vm := range []string{"committed", "wanted"} {
+		must.Do(nodeapi.Client{Data: h.node.config.Data}.NotePassed(h.committing(j, vm).ID))
+	}
+	must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "wanted", Keep: true}))
+	j.end()
+	h.restart()
+	for vm, stays := range map[string]bool{"killed": true, "wanted": true, "committed": false} {
+		must.Do(h.node.disks.CatchUp(vm))
+		if disk := must.Get(h.Disk(t.Context(), vm)); (disk != nil) != stays {
+			t.Errorf("of the %s disk, %+v is left", vm, disk)
+		}
+	}
 }

@@ -19,7 +19,7 @@ So it also refuses if no disk names the socket while a qcow2 disk has layers tha
 
 Requiring that a disk names the socket would have been simpler. It was rejected because a domain may reach its disk through QEMU's own arguments.
 
-libvirt calls no hook before a snapshot, so that cannot be refused itself. Reverting to a snapshot with memory that leaves the Swarmboot disk out (X201) looks to the hook like a plain start, and was not tried.
+libvirt calls no hook before a snapshot, so that cannot be refused itself. A snapshot's memory is [X201](X201-leads-on-formats.md#a-libvirt-snapshots-memory).
 
 ## Cost
 

@@ -24,6 +24,8 @@ While the node is down, starting or stopping such a domain takes 15 s longer.
 
 `test/known/fixed/n1624-*.sh`.
 
-## Still open
+## A longer outage
 
-If the node stays down for over 15 s, the disk stays until that domain starts again or somebody detaches it. The hook could leave a note for the node's next run, as a job that has passed does. That was not built. `test/known/n1624-*.sh` shows it.
+If the node stayed down for over 15 s, the disk still stayed. The hook now leaves the note that a passed job leaves, under the disk's ID, and the node's
+sweep then does a plain `detach`. A later attach changes the ID, and so voids the note. That costs one `lstat` a second for each idle disk that has a
+`--socket`. `test/known/fixed/n1624-hook-leaks-disk-over-long-outage.sh` fails without it.

@@ -27,8 +27,4 @@ so a refusal would fail the rightful writer. A program that only ever stores to 
 
 `test/known/fixed/x115-two-writers-on-one-file.sh`, `TestAFileHasOneWriterAlsoUnderItsNextServer` and `TestAWriteThatAFileRefusesIsTheJobsTrouble`.
 
-## Still open: saving a domain of the libvirt hook
-
-`virsh save` and `managedsave` succeed, and the disk then ends with the domain. The hook refuses the restore, so no guest sees old memory on a clean disk, but that guest is lost.
-It cannot refuse the save: libvirt 9.0 calls no hook before one, and afterwards calls the same hooks as for any stop. What is left to try is keeping the disk at every stop until the next start shows whether it is a restore.
-That would hold back `drain` and `gc` for every stopped domain. `test/known/x115-*.sh` shows it with a real libvirtd.
+The same ID covers [a saved libvirt domain](X115-saved-domain-loses-its-disk.md).

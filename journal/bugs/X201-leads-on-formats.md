@@ -6,7 +6,7 @@ A model that tested publishing, as leads.
 
 ## How it showed
 
-A VHD's bitmap was ignored. A VHDX with 4 KiB sectors and a chunked OVF disk were not refused by those names. `export` wrote a raw disk under `.box`, `.tgz`, `.lz4` and `.7z`. The lead on libvirt snapshots was not tried.
+A VHD's bitmap was ignored. A VHDX with 4 KiB sectors and a chunked OVF disk were not refused by those names. `export` wrote a raw disk under `.box`, `.tgz`, `.lz4` and `.7z`.
 
 ## Cause
 
@@ -23,3 +23,9 @@ A VHD's partly written blocks are read twice.
 ## Test
 
 `TestAFieldThatChangesWhatTheBytesMeanIsHeeded`, `TestAnApplianceMustAgreeWithItsOwnManifestAndDescription` and `test/e2e/export_test.go`.
+
+## A libvirt snapshot's memory
+
+That lead was true too. A revert calls the hooks of a plain start, so the old memory got a new disk. libvirt 9.0 allows it only if the Swarmboot disk
+is read-only, where the harm needs a tag that has moved. The hook `started` now fails a QEMU that has loaded memory outside a restore. That also
+refuses a revert whose read-only image is still the same. `test/known/fixed/x201-snapshots-memory-on-a-clean-disk.sh` fails without it.

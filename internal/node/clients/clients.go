@@ -222,6 +222,18 @@ func (s *Set) Forget() {
 	s.note(s.folder.dropDoubt)
 }
 
+// Excuse takes a process's own word that it no longer counts on the connections from which it was cut off.
+func (s *Set) Excuse(id process.ID) {
+	s.mu.Lock()
+	defer s.unlockPromptly()
+	for _, c := range s.clients {
+		if c.id.Is(id) {
+			c.cutOff, c.cutFrom = false, 0
+		}
+	}
+	s.prune()
+}
+
 // List returns the clients in the order of their arrival.
 func (s *Set) List() []Client {
 	s.mu.Lock()

@@ -24,6 +24,9 @@ func (t *Table) Detach(ctx context.Context, d nodeapi.Detach) (nodeapi.Detached,
 			return out, err
 		}
 		if step.Do != life.Nothing {
+			if d.Release { // a restart may have cut off the job's own commit, which will not come back
+				v.clients.Excuse(nodeapi.CallerOf(ctx).Process)
+			}
 			if err := t.awaitTurn(ctx, v, step); err != nil {
 				return out, err
 			}

@@ -74,7 +74,8 @@ func (t *Table) Sweep() {
 			if v.ledger.Unsaved() {
 				t.tasks.Go(v.ledger.TrySave)
 			}
-			if !t.jobEnded(v) && !v.expired() && !v.mayRecover() && !v.unsaved && !v.sockets.lost() && (v.refused != nil || !v.clients.Unnoted()) {
+			if !t.jobEnded(v) && !t.owedDetach(v) && !v.expired() && !v.mayRecover() && !v.unsaved && !v.sockets.lost() &&
+				(v.refused != nil || !v.clients.Unnoted()) {
 				continue
 			}
 			key := [2]string{v.record.Name, v.record.ID}
@@ -95,9 +96,14 @@ func (t *Table) Sweep() {
 	}
 }
 
-// CatchUp ends a disk's tenancy if its job has vanished, and then deletes the disk if it has expired. An expired disk that was
-// resumed and not written to is kept again instead. A disk that stays gets back any socket or client's marker that it lacks.
+// CatchUp ends a disk's tenancy if its job has vanished or it is owed a detach, and then deletes the disk if it has expired.
+// An expired disk that was resumed and not written to is kept again instead.
+// A disk that stays gets back any socket or client's marker that it lacks.
 func (t *Table) CatchUp(name string) error {
+	if v := t.vmNamed(name); v != nil && t.owedDetach(v) {
+		_, err := t.Detach(t.tasks.Context(), nodeapi.Detach{VM: name, ID: v.record.ID})
+		return err
+	}
 	_, err := withVM(t.tasks.Context(), t, name, func(_ context.Context, v *vm) (*vm, error) {
 		if v == nil {
 			return nil, nil
@@ -123,6 +129,8 @@ func (t *Table) followJob(v *vm) (*vm, error) {
 	outcome, step := originapi.JobVanished, t.facts(v).JobVanished()
 	if v.record.Job != nil && t.notedPassed(v) {
 		outcome, step = originapi.JobPassed, t.facts(v).JobEnded(nodeapi.JobPassed)
+	} else if v.record.Job == nil && len(v.clients.List()) == 0 && t.notedPassed(v) {
+		step = t.facts(v).Release(nodeapi.Detach{Discard: true})
 	}
 	v = v.endingAs(outcome)
 	t.log.Info("a job has ended without detaching", "vm", v.record.Name, "kept", step.Do != life.Delete)

@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/platform/process"
 )
 
 // openPassed makes the folder for the notes of jobs that pass while the node is away, and clears those that name no disk.
@@ -38,4 +39,11 @@ func (t *Table) notedPassed(v *vm) bool {
 	}
 	author := nodeapi.Caller{UID: int(info.Sys().(*syscall.Stat_t).Uid)}
 	return author.May(v.record.Name, v.record.User) == nil
+}
+
+// owedDetach reports whether an attached disk's user was done with it while the node was away, and a plain detach would now end it.
+// Only libvirt's hook leaves such a note, and its disks are fenced.
+func (t *Table) owedDetach(v *vm) bool {
+	r := v.record
+	return r.Fence != process.Moment{} && !r.Kept && r.Holder() == nil && len(v.clients.List()) == 0 && !v.clients.InDoubt() && t.notedPassed(v)
 }

@@ -12,6 +12,7 @@ import (
 
 // Domain is what libvirt's hook needs of a domain's XML.
 type Domain struct {
+	UUID     string `xml:"uuid"`
 	Metadata struct {
 		Disk *DiskRequest `xml:"urn:swarmboot:libvirt:1 disk"`
 	} `xml:"metadata"`

@@ -155,7 +155,7 @@ func Detach(d *Disk, r nodeapi.Detach, caller nodeapi.Caller) (step Step, err er
 	case d.Unread && (!r.Discard || r.ID != ""): // it may be kept, or another tenant's
 		return Step{}, d.Refused
 	case r.Release:
-		return d.release(r), nil
+		return d.Release(r), nil
 	case r.Outcome != "" && d.Job != nil && d.isJobs(r, caller):
 		return d.JobEnded(r.Outcome), nil
 	case r.Outcome != "": // the job has already lost the disk
@@ -210,8 +210,8 @@ func (d *Disk) asLeft() State {
 	}
 }
 
-// release ends a job's hold on its kept disk.
-func (d *Disk) release(r nodeapi.Detach) Step {
+// Release ends a job's hold on its kept disk.
+func (d *Disk) Release(r nodeapi.Detach) Step {
 	switch {
 	case d.Commit == nil || !d.Kept:
 		return Step{}
@@ -244,7 +244,7 @@ func (d *Disk) JobEnded(outcome nodeapi.Outcome) Step {
 func (d *Disk) JobVanished() Step {
 	switch {
 	case d.Job == nil:
-		return d.release(nodeapi.Detach{})
+		return d.Release(nodeapi.Detach{})
 	case d.Job.Pending:
 		return d.JobEnded(nodeapi.JobNotStarted)
 	default:

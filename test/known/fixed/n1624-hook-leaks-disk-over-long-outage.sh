@@ -1,9 +1,9 @@
 #!/bin/bash
-# H13: the libvirt hook deletes a domain's disk when the domain stops. If the node stays down for longer than the hook waits, the disk stays
-# until that domain starts again. Cause: the hook leaves no note for the node's next run. CONTROL=1 leaves the node up.
+# N1624, H13: the disk of a libvirt domain stayed if the domain stopped while the node was down for longer than the hook waits.
+# CONTROL=1 leaves the node up.
 PORT=7400
 # shellcheck source=test/known/farm.bash
-. "$(dirname "$0")/farm.bash"
+. "$(dirname "$0")/../farm.bash"
 export SWARMBOOT_DATA=$W/n1
 farm $A; origin A; pub rc1; node 1
 hook() {

@@ -1,6 +1,5 @@
-#!/bin/bash
-# H13: `virsh managedsave` succeeds on a domain of the libvirt hook, and the guest is lost, since its disk ends with it.
-# Cause: libvirt calls no hook before a save, and afterwards calls the same ones as for any stop. CONTROL=1 suspends the guest instead.
+# shellcheck shell=bash
+# The start of the scripts that need a real libvirtd with the hook: an origin, a node, the image rc1, and ways to make and use a domain.
 set -u
 SB=$(realpath "${1:?path of swarmboot}") CONTROL=${CONTROL:-0}
 [ -n "${UNSHARED:-}" ] || UNSHARED=1 exec unshare --net --mount --pid --mount-proc --kill-child bash "$0" "$SB"
@@ -24,7 +23,7 @@ libvirtd 2>>libvirtd.log & LIBVIRTD=$!; await virsh version
 domain() { # NAME, and the socket of its Swarmboot disk if it has one
   local meta= disk=
   [ $# = 1 ] || meta="<metadata><s:disk xmlns:s='urn:swarmboot:libvirt:1' image='rc1' socket='$2'/></metadata>"
-  [ $# = 1 ] || disk="<disk type='network' device='disk'><driver name='qemu' type='raw'/><source protocol='nbd'><host transport='unix' socket='$2'/></source><target dev='vda' bus='virtio'/></disk>"
+  [ $# = 1 ] || disk="<disk type='network' device='disk'><driver name='qemu' type='raw'/><source protocol='nbd'><host transport='unix' socket='$2'/></source><target dev='vda' bus='virtio'/>${DISK_XML:-}</disk>${DEVICES_XML:-}"
   echo "<domain type='qemu'><name>$1</name>$meta<memory unit='MiB'>64</memory><os><type arch='x86_64'>hvm</type></os><devices>$disk</devices></domain>" >domain.xml
   virsh -q define domain.xml >/dev/null && virsh -q start "$1"
 }
@@ -34,8 +33,4 @@ io() { # a request through the guest's own device; it fails if a pattern differs
   [ "$1" = flush ] || grep -q 65536/65536 said || { cat said; exit 2; }
   ! grep -q failed said
 }
-domain web /run/vms/web.sock || exit 2
-io 'write -P 0x55 0 64k' && io flush || exit 2
-if [ "$CONTROL" = 1 ]; then virsh -q suspend web && virsh -q resume web || exit 2
-elif virsh -q managedsave web; then virsh -q start web || { echo "WRONG: the save succeeded, and the guest cannot be restored"; exit 1; }; fi
-io 'read -P 0x55 0 64k' || { echo "WRONG: the guest's write is gone"; exit 1; }
+wrong() { echo "WRONG: $*"; exit 1; }
