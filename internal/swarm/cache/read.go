@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	readTimeout = 200 * time.Millisecond // half of a read's deadline, so that a peer can still bring the piece in time
-	maxReaders  = 32                     // bounds the threads and buffers that a hung disk can hold
+	readTimeout  = 200 * time.Millisecond // half of a read's deadline, so that a peer can still bring the piece in time
+	timeoutTicks = 8                      // in which that time is counted
+	maxReaders   = 32                     // bounds the threads and buffers that a hung disk can hold
 	// A wait for a processor is no fault of the disk. It counts as often as it does in the scheduler's timeout.
 	starvedWeight = 16
 )
@@ -133,11 +134,19 @@ func (c *Cache) readWithTimeout(e found, wait bool) []byte {
 	if stalled || !wait && len(c.readers) == maxReaders {
 		return nil
 	}
-	deadline := time.After(readTimeout + starvedWeight*c.config.Starvation())
-	select {
-	case c.readers <- struct{}{}:
-	case <-deadline:
-		return nil
+	// A ticker drops the ticks that nobody was there to take, so a pause of the node counts as one, however long it was.
+	tick, left := time.NewTicker((readTimeout+starvedWeight*c.config.Starvation())/timeoutTicks), timeoutTicks
+	defer tick.Stop()
+	for admitted := false; !admitted; {
+		select {
+		case c.readers <- struct{}{}:
+			admitted = true
+		case <-tick.C:
+			left--
+			if left == 0 {
+				return nil
+			}
+		}
 	}
 	result := make(chan []byte, 1)
 	abandoned := false // guarded by c.mu
@@ -151,10 +160,12 @@ func (c *Cache) readWithTimeout(e found, wait bool) []byte {
 		}
 		result <- stored
 	}()
-	select {
-	case stored := <-result:
-		return stored
-	case <-deadline:
+	for ; left > 0; left-- {
+		select {
+		case stored := <-result:
+			return stored
+		case <-tick.C:
+		}
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
