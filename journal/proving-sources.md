@@ -34,10 +34,10 @@ None of these was built.
 - **Holding the lease throughout.** It would cover tmpfs and ZFS in one reading. But a writer's `open` then waits, for 45 s if `publish` is paused, and `truncate` fails.
   QEMU opens a file before it looks at its locks, so its attempt would end the publish, where today only QEMU fails.
 - **Hashing first, and publishing second.** The published reading skips holes, so a download that was filling them would pass, and no piece could leave before a whole reading.
-- **Looking for writers in `/proc`.** It sees neither other users' processes nor other containers', which are the cases in which the lease says nothing.
 
 ## Wrong guesses
 
+- That `/proc` shows no writer that a lease misses. It shows those of devices, of a writable loop device's file and of a layer under overlayfs, and is now searched where there is no lease.
 - That a refused lease always means a writer. By the kernel's source, NFS 4 and SMB refuse one whenever the server has granted no delegation; neither could be mounted here to try it.
   A writable loop device is itself a writer of its file. A forked child holds a file until its `exec`, so a writer gets 2 s to go.
 - That two readings are enough for a slow writer on a server. Those of a small file take a tenth of a second, and fit between two writes. A file that may have an unseen writer must now be
@@ -62,5 +62,5 @@ This machine's disk is virtual and probably cached by its host. On a real one, t
 
 ## What no rule can see
 
-A writer that stays idle for the whole publish, on another machine, on a block device, behind a writable loop device, or in another user's file. The image is then the file as it stood
-all that time, and only a checksum can tell that it was unfinished. QEMU's locks, mounts and loop devices are still looked for, since they are the idle writers that occur most.
+A writer that stays idle for the whole publish, takes no lock, and is on another machine, or is hidden from a publisher to whom the kernel also refuses a lease. The image is then the file as it stood
+all that time, and only a checksum can tell that it was unfinished. [X118](bugs/X118-idle-writer-out-of-sight.md) has what is looked for.

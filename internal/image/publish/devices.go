@@ -16,7 +16,12 @@ import (
 
 // deviceFolder finds a block device under /sys.
 func deviceFolder(info fs.FileInfo) (string, error) {
-	number := info.Sys().(*syscall.Stat_t).Rdev
+	return folderOfNumber(deviceNumber(info))
+}
+
+func deviceNumber(info fs.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Rdev }
+
+func folderOfNumber(number uint64) (string, error) {
 	return filepath.EvalSymlinks(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(number), unix.Minor(number)))
 }
 
@@ -39,8 +44,9 @@ func (in *input) watchBehind(w *watch) error {
 				return writableThrough(name, other)
 			}
 		}
-		if attribute(device, "ro") != "1" { // It is itself a writer, which would hide any other even if the file were in sight.
-			return nil
+		if attribute(device, "ro") != "1" { // It is itself a writer, so a lease would show no other even if the file were in sight.
+			w.deleted, err = unix.IoctlLoopGetStatus64(int(w.file.Fd()))
+			return err
 		}
 		return fmt.Errorf("the file behind %s has been deleted, so it cannot be watched for writers; give --sha256", name)
 	}
@@ -79,8 +85,12 @@ func overlap(a, b fs.FileInfo) bool {
 	if a.Mode().Type() != os.ModeDevice || b.Mode().Type() != os.ModeDevice || os.SameFile(a, b) {
 		return os.SameFile(a, b)
 	}
-	one, err := deviceFolder(a)
-	other, otherErr := deviceFolder(b)
+	return devicesOverlap(deviceNumber(a), deviceNumber(b))
+}
+
+func devicesOverlap(a, b uint64) bool {
+	one, err := folderOfNumber(a)
+	other, otherErr := folderOfNumber(b)
 	return err == nil && otherErr == nil && (one == other || one == filepath.Dir(other) || other == filepath.Dir(one))
 }
 

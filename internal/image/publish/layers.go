@@ -115,7 +115,7 @@ func (in *input) unwrap(ctx context.Context, l *layer) error {
 		}
 		k, err := l.choose(c.Format, c.ForceRaw)
 		if err == nil && k == nil && !c.ForceRaw {
-			err = in.refuseSelfExtracting(ctx, l)
+			err = in.refuseHeadless(ctx, l)
 		}
 		switch {
 		case err != nil:

@@ -14,7 +14,7 @@ const maxUnpackerBytes = 4 << 20
 
 // refuseSelfExtracting looks further than the head of a layer that starts like a program, for a 7z archive's header with its CRC.
 func (in *input) refuseSelfExtracting(ctx context.Context, l *layer) error {
-	if _, stated := statedSize(l.head); stated > 0 || !magic(0, "MZ", "\x7fELF")(l.head) {
+	if !magic(0, "MZ", "\x7fELF")(l.head) {
 		return nil
 	}
 	source := io.LimitReader(l.reader(), maxUnpackerBytes)

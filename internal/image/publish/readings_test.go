@@ -54,7 +54,7 @@ func TestAPartitionThatIsWrittenThroughItsDiskIsRefused(t *testing.T) {
 	if err != nil {
 		t.Skip("needs root and loop devices: ", err)
 	}
-	disk := must.Get(os.OpenFile(strings.TrimSpace(string(out)), os.O_RDWR|os.O_SYNC, 0))
+	disk := must.Get(os.Open(strings.TrimSpace(string(out))))
 	defer disk.Close()
 	backing := attribute("/sys/block/"+filepath.Base(disk.Name()), "loop/backing_file")
 	must.Pass(t, os.Remove(backing), exec.Command("losetup", "--detach", disk.Name()).Run()) // as a real disk, which goes at the close
@@ -63,5 +63,9 @@ func TestAPartitionThatIsWrittenThroughItsDiskIsRefused(t *testing.T) {
 	if _, err := os.Stat(partition); err != nil {
 		t.Skip("needs a /dev that the kernel fills: ", err)
 	}
-	mustFail(t, whileReading(partition, func() { must.Get(disk.WriteAt(content(2, 4096), 1<<20)) }), "changed while")
+	mustFail(t, whileReading(partition, func() { // A writer that came sooner would be refused before any reading.
+		writer := must.Get(os.OpenFile(disk.Name(), os.O_RDWR|os.O_SYNC, 0))
+		defer writer.Close()
+		must.Get(writer.WriteAt(content(2, 4096), 1<<20))
+	}), "changed while")
 }

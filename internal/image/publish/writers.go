@@ -29,8 +29,9 @@ type watch struct {
 	grace      time.Duration // how long a writer gets to go
 	leased     bool          // The kernel has said that nobody has the file open for writing.
 
-	behind  *watch // of a loop device's file
-	through string // the folder under /sys of the loop device that is being published, if this is its file
+	behind  *watch           // of a loop device's file
+	deleted *unix.LoopInfo64 // names that file, if it is deleted
+	through string           // the folder under /sys of the loop device that is being published, if this is its file
 }
 
 // watch starts to watch a file. It fails if a writer is known, and returns the watch even then.
@@ -89,16 +90,25 @@ func (w *watch) refuseWriters() error {
 	}
 	// A writable loop device is itself a writer of its file, so the kernel's word cannot point to another.
 	refusalMeansWriter := !fileSystems[w.fileSystem].needsDelegation && (w.through == "" || attribute(w.through, "ro") == "1")
-	refusal := askForLease(w.file)
-	hasWriter := func() bool { return refusalMeansWriter && errors.Is(refusal, unix.EAGAIN) }
-	for deadline := time.Now().Add(w.grace); hasWriter() && time.Now().Before(deadline); refusal = askForLease(w.file) {
+	look := func() string {
+		refusal := askForLease(w.file)
+		w.leased = refusal == nil
+		switch {
+		case refusalMeansWriter && errors.Is(refusal, unix.EAGAIN):
+			return "is open for writing"
+		case w.leased && w.fileSystem != unix.OVERLAYFS_SUPER_MAGIC:
+			return ""
+		}
+		return w.findWriter()
+	}
+	writer := look()
+	for deadline := time.Now().Add(w.grace); writer != "" && time.Now().Before(deadline); writer = look() {
 		time.Sleep(10 * time.Millisecond)
 	}
-	w.leased = refusal == nil
 	if err := w.refuseLoopWriters(); err != nil {
 		return err
-	} else if hasWriter() {
-		return fmt.Errorf("%s is open for writing, so it may be unfinished; wait until its writer has closed it, or give --sha256", w.file.Name())
+	} else if writer != "" {
+		return fmt.Errorf("%s %s, so it may be unfinished; wait until its writer has closed it, or give --sha256", w.file.Name(), writer)
 	}
 	return w.behind.refuseWriters()
 }

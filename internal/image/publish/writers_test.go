@@ -103,3 +103,35 @@ func TestALoopDeviceWhoseFileIsDeletedNeedsAChecksum(t *testing.T) {
 	mustFail(t, Config{Path: device}, "give --sha256")
 	mustDownload(t, Config{Path: device, SHA256: new(piece.Sum(data))}, data)
 }
+
+func TestAnIdleWriterIsFoundWhereNoLeaseShowsIt(t *testing.T) {
+	t.Parallel()
+	data := content(1, 1<<20+3*sectorSize)
+	open := func(path string) func() error { return must.Get(os.OpenFile(path, os.O_WRONLY, 0)).Close }
+	for name, hold := range map[string]func(path, device string) (release func() error){
+		"of the file":   func(path, _ string) func() error { return open(path) },
+		"of the device": func(_, device string) func() error { return open(device) },
+		"of the deleted file": func(path, _ string) func() error {
+			defer os.Remove(path)
+			return open(path)
+		},
+		"with only a mapping": func(path, _ string) func() error {
+			file := must.Get(os.OpenFile(path, os.O_RDWR, 0))
+			defer file.Close()
+			mapping := must.Get(unix.Mmap(int(file.Fd()), 0, len(data), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED))
+			return func() error { return unix.Munmap(mapping) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			path := writeSparse(t, data)
+			device := attachLoop(t, path)
+			defer must.Get(os.Open(path)).Close() // A reader bars nothing.
+			release := hold(path, device)
+			mustFail(t, Config{Path: device}, "is open for writing in process")
+			mustDownload(t, Config{Path: device, SHA256: new(piece.Sum(data))}, data)
+			must.Pass(t, release())
+			mustDownload(t, Config{Path: device}, data)
+		})
+	}
+}

@@ -18,7 +18,8 @@ if [ "${LOOP:-}" ]; then # slow too, so that the write goes on during the publis
   { source=$(losetup --read-only --find --show fs/rc1.raw) && echo "$(mountpoint -x "$source") $((32 << 20))" >"$group/blkio.throttle.read_bps_device"; } || broken losetup
 fi
 slowly() { echo $BASHPID >"$group/cgroup.procs" && exec setpriv --bounding-set -lease "$@"; }
-digest() { slowly "$SB" publish "$1" --format raw --name "$2" --store store 2>>publish.log | tail -n 1; }
+# The publisher cannot see the writer's process, so only its readings can show the write.
+digest() { slowly unshare -pf --mount-proc "$SB" publish "$1" --format raw --name "$2" --store store 2>>publish.log | tail -n 1; }
 old=$(digest old.raw old) new=$(digest new.raw new); [ "$old" ] || broken publish
 slowly dd if=new.raw of=fs/rc1.raw bs=32M oflag=direct conv=notrunc status=none & PID[dd]=$!
 sleep 1; [ "$CONTROL" = 1 ] && wait "${PID[dd]}"

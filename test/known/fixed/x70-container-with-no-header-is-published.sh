@@ -1,5 +1,5 @@
 #!/bin/bash
-# X70: the second part of a split gzip file, under the name that split gives by default, is published as a raw disk.
+# X70: the second part of a split gzip file, under the name that split gives by default, was published as a raw disk.
 # Cause: neither its bytes nor its name tell it from other data. CONTROL=1 gives it a name that tells. Usage: $0 PATH_TO_SWARMBOOT.
 set -u
 SB=$(realpath "${1:?path of swarmboot}"); W=$(mktemp -d); trap 'rm -rf "$W"' EXIT; cd "$W" || exit 2

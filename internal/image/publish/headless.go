@@ -1,0 +1,111 @@
+package publish
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/andybalholm/brotli"
+
+	"swarmboot/internal/platform/lazy"
+)
+
+// refuseHeadless catches the containers that their ends do not give away. A disk that states its size is none of them.
+func (in *input) refuseHeadless(ctx context.Context, l *layer) error {
+	if _, stated := statedSize(l.head); stated > 0 {
+		return nil
+	} else if first := firstPart(l); first != "" {
+		return fmt.Errorf("%s seems to be a later part of a split file that starts in %s: join the parts first. If it really is a raw disk, give --force-raw", l.name, printable(first))
+	} else if err := in.refuseSelfExtracting(ctx, l); err != nil {
+		return err
+	}
+	return in.refuseBrotli(ctx, l)
+}
+
+// brotliProof is what four of Brotli's largest blocks hold. Chance makes one block that unpacks to more than it takes, but not a chain of them.
+const brotliProof = 64 << 20
+
+// isBrotli decodes a file, since Brotli has no magic number. Other bytes fail to decode, mostly at once, or else end in the wrong place.
+// It stops early only for a file that has grown by brotliProof: a disk that repeats one pattern can be an endless chain of stored blocks.
+func isBrotli(ctx context.Context, file io.Reader) bool {
+	var read growth
+	decoder, size := brotli.NewReaderOptions(read.counted(file), brotli.ReaderOptions{LargeWindow: true}), int64(0)
+	for ctx.Err() == nil {
+		n, err := io.CopyN(io.Discard, decoder, chunkBytes)
+		size += n
+		if err != nil || size > read.packed.Load()+brotliProof {
+			return !failed(err) && size >= sectorSize
+		}
+	}
+	return false
+}
+
+// refuseBrotli judges a stream as it is published, so that nothing waits for more of it.
+func (in *input) refuseBrotli(ctx context.Context, l *layer) error {
+	judge := func(file io.Reader) error {
+		if isBrotli(ctx, file) {
+			return fmt.Errorf("%s is a Brotli file: %s. %s", l.name, decompress, ifRaw)
+		}
+		return ctx.Err()
+	}
+	if l.file != nil {
+		return judge(l.reader())
+	}
+	copied, copies := io.Pipe()
+	verdict := sync.OnceValue(func() error {
+		defer copied.Close()
+		defer context.AfterFunc(ctx, func() { copied.Close() })()
+		return judge(copied)
+	})
+	go verdict() //nolint:errcheck // prove gets the same error
+	in.require(verdict)
+	stream := l.stream
+	l.stream = readerFunc(func(p []byte) (int, error) {
+		n, err := stream.Read(p)
+		_, _ = copies.Write(p[:n]) // It fails once there is a verdict.
+		if err != nil {
+			copies.CloseWithError(err)
+		}
+		return n, err
+	})
+	return nil
+}
+
+// partCounter matches the end of the names that split and its like give.
+var partCounter = lazy.Regexp(`([a-z]{2}|\d{2})$`)
+
+// firstPart returns the file beside a local one that starts what this one continues, or "". No later part's own bytes show what it is.
+func firstPart(l *layer) string {
+	if !l.local || l.file.device || isTelling(extensionOf(l.fileName)) || !partCounter().MatchString(filepath.Base(l.fileName)) {
+		return ""
+	}
+	stem, counter := l.fileName[:len(l.fileName)-2], l.fileName[len(l.fileName)-2:]
+	starts := []string{"00", "01"}
+	if counter >= "aa" {
+		starts = []string{"aa"}
+	}
+	for _, start := range starts {
+		if info, err := os.Stat(stem + start); start < counter && err == nil && info.Mode().IsRegular() && info.Size() >= l.file.size && mayGoOn(stem+start, info.Size()) {
+			return stem + start
+		}
+	}
+	return ""
+}
+
+// mayGoOn reports whether a file starts a container, or a disk that is longer than the file.
+func mayGoOn(path string, size int64) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	head, _, _ := peek(file) // A file that cannot be read shows nothing.
+	if _, stated := statedSize(head); stated > 0 || len(head) == 0 {
+		return stated > float64(size)
+	}
+	k := identify(head, nil, -1)
+	return k != nil && k.matches != nil
+}
