@@ -87,7 +87,7 @@ func (c *libvirtHookCommand) restore(_ *env, domain hypervisor.Domain) error {
 	}
 	began, saved, err := disk.Saved()
 	if !saved {
-		return cmp.Or(err, errors.New("this host no longer has the Swarmboot disk that goes with the guest's saved memory; "+
+		return cmp.Or(err, errors.New("the guest cannot be restored, since this host no longer has its Swarmboot disk; "+
 			"`virsh managedsave-remove` lets the domain boot anew"))
 	}
 	if err := hypervisor.SystemDriver.CheckRestore(domain, began); err != nil {
