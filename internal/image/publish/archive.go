@@ -2,18 +2,13 @@ package publish
 
 import (
 	"archive/tar"
-	"archive/zip"
-	"compress/bzip2"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"path"
 	"slices"
 	"strings"
-
-	"github.com/klauspost/compress/flate"
 )
 
 type archiveType string
@@ -28,6 +23,8 @@ type archivedFile struct {
 	size    int64
 	content io.Reader
 	link    string // If set, it is a link or a device, and has no content of its own. This is the path of what it stands for.
+
+	extents map[string]*layer // as in a layer
 }
 
 // An archiveReader moves on to an archive's next file. After the last, it checks the archive's end and returns io.EOF.
@@ -57,7 +54,7 @@ func (in *input) openArchive(ctx context.Context, l *layer, k *kind) (*layer, er
 		if err := in.needFile(ctx, l); err != nil { // A zip archive lists its files at its end.
 			return nil, err
 		}
-		next = readZip(l.file)
+		next = readZip(ctx, l.file)
 		in.growth.countAtOnce(l.file.size)
 	}
 	disk, err := in.onlyDisk(ctx, next, k.what, l.fileName)
@@ -65,7 +62,7 @@ func (in *input) openArchive(ctx context.Context, l *layer, k *kind) (*layer, er
 		return nil, in.readError(err)
 	}
 	// An archive states each file's length, so what is known about the end of the layers around it no longer matters.
-	return &layer{name: fmt.Sprintf("%s in %s", printable(disk.name), l.name), fileName: disk.name, stream: in.growth.bound(disk.content)}, nil
+	return &layer{name: fmt.Sprintf("%s in %s", printable(disk.name), l.name), fileName: disk.name, stream: in.growth.bound(disk.content), extents: disk.extents}, nil
 }
 
 func readTar(source io.Reader, after *trailer) archiveReader {
@@ -117,42 +114,4 @@ func explainTar(broken string, err error) error {
 		return errors.New(broken)
 	}
 	return err
-}
-
-func readZip(file *rawFile) archiveReader {
-	const encrypted, bzip2Method = 1, 12 // a file's flag, and a way to pack it
-	explain := func(err error) error {
-		if !failed(err) {
-			return err
-		}
-		return fmt.Errorf("the zip archive is truncated or damaged: %w", err)
-	}
-	archive, err := zip.NewReader(file.section(), file.size)
-	if err != nil {
-		return func() (archivedFile, error) { return archivedFile{}, explain(fmt.Errorf("%w", err)) }
-	}
-	archive.RegisterDecompressor(zip.Deflate, flate.NewReader) // It is faster than the standard library's.
-	archive.RegisterDecompressor(bzip2Method, func(packed io.Reader) io.ReadCloser { return io.NopCloser(bzip2.NewReader(packed)) })
-	unread := slices.DeleteFunc(archive.File, func(f *zip.File) bool { return f.Mode().IsDir() })
-	return func() (archivedFile, error) {
-		if len(unread) == 0 {
-			return archivedFile{}, io.EOF
-		}
-		entry := unread[0]
-		unread = unread[1:]
-		content, err := entry.Open()
-		if entry.Flags&encrypted != 0 || errors.Is(err, zip.ErrAlgorithm) {
-			return archivedFile{}, fmt.Errorf("%s in the zip archive is encrypted, or packed by another method than deflate or bzip2: %s", printable(entry.Name), unpack)
-		} else if err != nil {
-			return archivedFile{}, explain(fmt.Errorf("%s: %w", printable(entry.Name), err))
-		}
-		if entry.Mode()&fs.ModeSymlink != 0 {
-			target, err := io.ReadAll(io.LimitReader(content, headBytes))
-			return symbolicLink(entry.Name, string(target)), explain(err)
-		}
-		return archivedFile{name: entry.Name, size: entry.FileInfo().Size(), content: readerFunc(func(p []byte) (int, error) {
-			n, err := content.Read(p)
-			return n, explain(err)
-		})}, nil
-	}
 }

@@ -28,7 +28,7 @@ func (in *input) openArtifact(ctx context.Context, from *repository, image manif
 	files := image.Layers
 	if len(files) > 1 {
 		disk, err := in.onlyDisk(ctx, readArtifact(ctx, from, files), "an OCI artifact", "")
-		return &layer{name: in.name, fileName: disk.name, stream: disk.content}, err
+		return &layer{name: in.name, fileName: disk.name, stream: disk.content, extents: disk.extents}, err
 	}
 	l := &layer{name: in.name, fileName: titleOf(files[0]), stream: from.blob(ctx, files[0].Digest)}
 	if !isNamedAsDisk(l.fileName) {

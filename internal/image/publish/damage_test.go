@@ -87,6 +87,9 @@ func TestACutOrDamagedFileGivesItsDiskOrNothing(t *testing.T) {
 		"small.qcow2": {asQcow2(t, data, "-c"), 0},
 		"first.ova":   {tarOf(manifestOf(crypto.SHA256, sparse), sparse), all},
 		"disk.zip":    {zipOf(root), all},
+		"wide.zip":    {deflate64Zip(data), all},
+		"lzma.zip":    {lzmaZip(t, data), all},
+		"flat.ova":    {flatOVA(data), all},
 		"disk.tgz":    {pack(t, "gzip", tarOf(root)), all},
 		"two.tar":     {tarOf(seed, root), all},
 	} {

@@ -14,7 +14,8 @@
 //
 // An image or a zip archive that is downloaded, piped or packed is first saved in TMPDIR. A VMDK, VHD, VHDX or VDI is read in place if it is
 // one uncompressed file on ext4, XFS, Btrfs or F2FS, and otherwise needs room for its data in TMPDIR. Backing files and VMDK extents are
-// followed only on request, and only for an image that is a plain local file.
+// followed only on request, and only for an image that is a plain local file. A descriptor in an archive gets its extents from that archive,
+// and they are saved in TMPDIR too. One that comes before its descriptor must have a usual name, such as disk-flat.vmdk or disk-s001.vmdk.
 //
 // An image, an archive or a packed file is never taken for a raw disk, even under --format raw. Under --force-raw, only what both the
 // file's name and its header declare is unpacked. A qcow2 file may be named .img, but its backing file is then followed only under --format.

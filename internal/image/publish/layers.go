@@ -31,6 +31,8 @@ type layer struct {
 	encodings []string   // the values of Content-Encoding that have not been undone
 	repacked  *kind      // A server may have packed it in this way once more than its name says.
 	promise   string     // If set, it says why content that nothing recognises is no raw disk.
+
+	extents map[string]*layer // of a VMDK descriptor in an archive, by its names for them; one that is missing is nil
 }
 
 func (l *layer) reader() io.Reader {

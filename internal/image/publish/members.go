@@ -24,14 +24,16 @@ const (
 // The disk's content ends cleanly only if no other file can be the disk, and none is missing or fails its checksum.
 func (in *input) onlyDisk(ctx context.Context, next archiveReader, what, fileName string) (archivedFile, error) {
 	claims := newAppliance(&in.growth, fileName)
-	search := &diskSearch{next: claims.watch(func() (archivedFile, error) {
+	extents := in.gatherExtents(claims.watch(func() (archivedFile, error) {
 		file, err := next()
 		if errors.Is(err, errUnclosedTar) && (in.growth.vouchedFor || len(claims.listed) > 0) { // These show what is missing.
 			err = io.EOF
 		}
 		return file, err
-	})}
+	}))
+	search := &diskSearch{next: extents.files(ctx)}
 	disk, err := search.nextDisk(ctx)
+	extents.chosen = true
 	if err != nil {
 		return disk, err
 	} else if disk.content == nil {

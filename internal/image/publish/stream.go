@@ -40,38 +40,44 @@ func (in *input) useRawStream(l *layer) error {
 
 // save copies a layer's bytes to a sparse scratch file, for a format that is not read in order.
 func (in *input) save(ctx context.Context, l *layer) (*rawFile, error) {
+	file, err := in.spool(ctx, l.name, l.reader())
+	if err != nil {
+		return nil, in.readError(err)
+	} else if in.checkStream != nil { // A wrong checksum is a better cause than the damage that would be found next.
+		err = in.checkStream()
+	}
+	return file, err
+}
+
+// spool is save for bytes that need not be the source's last.
+func (in *input) spool(ctx context.Context, name string, source io.Reader) (*rawFile, error) {
 	file, err := in.scratchFile()
 	if err != nil {
-		return nil, scratchError(l.name, err)
+		return nil, scratchError(name, err)
 	}
 	var size, written int64
-	source, buffer := l.reader(), make([]byte, chunkBytes)
+	buffer := make([]byte, chunkBytes)
 	for ended := false; !ended; {
 		n, err := interruptibly(ctx, func() (int, error) { return fill(source, buffer) })
 		if failed(err) {
-			return nil, in.readError(err)
+			return nil, err
 		}
 		ended = err != nil
 		if !isZero(buffer[:n]) {
 			if _, err := file.WriteAt(buffer[:n], size); err != nil {
-				return nil, scratchError(l.name, err)
+				return nil, scratchError(name, err)
 			}
 			written += int64(n)
 		}
 		if err := in.growth.checkSaved(written); err != nil {
-			return nil, in.readError(err)
+			return nil, err
 		}
 		size += int64(n)
 	}
 	if err := file.Truncate(size); err != nil {
-		return nil, scratchError(l.name, err)
+		return nil, scratchError(name, err)
 	}
-	if in.checkStream != nil { // A wrong checksum is a better cause than the damage that would be found next.
-		if err := in.checkStream(); err != nil {
-			return nil, err
-		}
-	}
-	return in.measureScratch(file, l.name)
+	return in.measureScratch(file, name)
 }
 
 // peek returns a source's head, and a reader of the whole.

@@ -85,6 +85,15 @@ func (t vmdkText) sectors() (total float64) {
 	return total
 }
 
+func (t vmdkText) extentNames() (names []string) {
+	for _, line := range vmdkExtentLine().FindAllString(string(t), -1) {
+		if fields := vmdkExtent().FindStringSubmatch(line); fields != nil {
+			names = append(names, fields[3])
+		}
+	}
+	return names
+}
+
 // A vmdkPart is an extent that qemu-img has been passed.
 type vmdkPart struct {
 	sectors, offset int64
@@ -170,7 +179,7 @@ func (c *conversion) followExtent(ctx context.Context, descriptor *layer, line s
 	if fields == nil {
 		return part, fmt.Errorf("%s is a VMDK descriptor with the extent %.100q, and only flat and sparse ones can be read; %s", descriptor.name, strings.TrimSpace(line), convert)
 	}
-	extent, err := c.in.follow(ctx, descriptor, "VMDK extent", fields[3])
+	extent, err := c.in.openExtent(ctx, descriptor, fields[3])
 	if err != nil {
 		return part, err
 	}

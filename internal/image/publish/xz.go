@@ -26,6 +26,10 @@ type xzProcess struct {
 }
 
 func startXZ(ctx context.Context, packed io.Reader, after *trailer) (io.ReadCloser, error) {
+	return runXZ(ctx, "xz", func(program io.Writer) error { return feedXZ(program, packed, after) })
+}
+
+func runXZ(ctx context.Context, format string, feed func(program io.Writer) error) (io.ReadCloser, error) {
 	output, childsEnd, err := os.Pipe()
 	if err != nil {
 		return nil, err
@@ -33,7 +37,7 @@ func startXZ(ctx context.Context, packed io.Reader, after *trailer) (io.ReadClos
 	defer childsEnd.Close()
 	widenPipe(output)
 	var complaint strings.Builder
-	xz := exec.CommandContext(ctx, "xz", "--decompress", "--threads=0", fmt.Sprint("--memlimit-decompress=", int64(maxWindow)))
+	xz := exec.CommandContext(ctx, "xz", "--decompress", "--format="+format, "--threads=0", fmt.Sprint("--memlimit-decompress=", int64(maxWindow)))
 	xz.Stdout, xz.Stderr = childsEnd, &complaint
 	xz.Env = append(os.Environ(), "XZ_OPT=", "XZ_DEFAULTS=", "LC_ALL=C") // the first two could turn its checks off
 	xz.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}                 // or Ctrl-C would look like a damaged file
@@ -48,7 +52,7 @@ func startXZ(ctx context.Context, packed io.Reader, after *trailer) (io.ReadClos
 	fed := make(chan error, 1)
 	go func() {
 		defer input.Close()
-		fed <- feedXZ(input, packed, after)
+		fed <- feed(input)
 	}()
 	return &xzProcess{output, sync.OnceValue(func() error {
 		err := xz.Wait()
