@@ -40,7 +40,7 @@ type diskFlags struct {
 	Fresh   bool          `xor:"old" help:"If the VM has a disk, delete it and make a clean one."`
 	ttlFlag
 
-	nodeIsOurs bool // it runs in this process, so the disk cannot outlive that
+	forJob bool // the disk's files end with this process
 }
 
 type ttlFlag struct {

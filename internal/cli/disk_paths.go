@@ -50,6 +50,11 @@ func (p diskPath) lostFile(disk nodeapi.Disk) string {
 	return ""
 }
 
+// isOpen reports whether a process has one of the VM's files open.
+func (p diskPath) isOpen(disk nodeapi.Disk) bool {
+	return slices.ContainsFunc(disk.All(), func(d nodeapi.NamedDisk) bool { return diskpath.File{Path: p.of(d.Name), Socket: d.Socket}.IsOpen() })
+}
+
 func socketsOf(disk *nodeapi.Disk) (sockets []string) {
 	if disk != nil {
 		for _, d := range disk.All() {
@@ -152,7 +157,7 @@ func (f *diskFlags) serveFiles(ctx context.Context, path diskPath, disk nodeapi.
 		return nil, err
 	}
 	server := fileProcess(holdFilesVerb, "--config="+os.DevNull, "--data="+data)
-	if f.nodeIsOurs {
+	if f.forJob {
 		server.Args = append(server.Args, fmt.Sprint("--ends-with=", os.Getpid()))
 	}
 	server.Args = append(server.Args, "--", disk.VM)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -153,7 +154,7 @@ func (u *diskUsers) isJobs(c clients.Client, descendants []process.ID) bool {
 	case id.Dying():
 		return false
 	case isFileServer(id): // it stands for whoever has the file open, so its own age and parent say nothing
-		return c.MayWrite() || anyLives()
+		return c.MayWrite() && (u.fresh || cmp.Or(u.file, diskPath(u.disk.File)).isOpen(u.disk)) || anyLives()
 	default:
 		return slices.ContainsFunc(descendants, id.Is) || c.MayBeGuestOf(process.Of(os.Getpid()))
 	}

@@ -79,6 +79,7 @@ func (c *runCommand) Run(e *env, line *kong.Context) error {
 	if c.File == "" && c.Command.wantsFile() {
 		c.File = verbatim(filepath.Join(os.TempDir(), "swarmboot-"+strings.ToLower(rand.Text()[:16])+".raw"))
 	}
+	c.forJob = true
 	file, err := c.checkFile(e, vm)
 	if err != nil {
 		return err
@@ -117,7 +118,11 @@ func (c *runCommand) Run(e *env, line *kong.Context) error {
 		e.stderr.fail(ended.commitErr)
 		code = cmp.Or(code, exitCode(ended.commitErr))
 	}
-	err = e.print(runResult{disk.VM, code, left, trouble.told, cmp.Or(trouble.disk, &disk), ended.kept, ended.committed}, func(io.Writer) {})
+	show := e.print
+	if ended.committed != "" {
+		show = e.printChange
+	}
+	err = show(runResult{disk.VM, code, left, trouble.told, cmp.Or(trouble.disk, &disk), ended.kept, ended.committed}, func(io.Writer) {})
 	if code != 0 {
 		return exitStatus(code)
 	}
@@ -241,6 +246,9 @@ func (c *runCommand) runJob(e *env, disk nodeapi.Disk, file diskPath, trouble *t
 		},
 		Succeeded: func(descendants func() []process.ID) {
 			stopWatching()
+			if file != "" && c.Commit != "" { // a server that ended before the node was back would count as a guest that had lost its disk
+				_, _ = overRestart(e.ctx, e, time.Time{}, func() (*nodeapi.Disk, error) { return c.node().Disk(e.ctx, disk.VM) })
+			}
 			if e.ctx.Err() == nil { // a job that was told to stop has failed already
 				left = (&diskUsers{node: c.node(), file: file, disk: *cmp.Or(trouble.disk, &disk)}).await(e.ctx, descendants)
 			}

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/alecthomas/kong"
 
@@ -115,12 +116,14 @@ func commitKept(e *env, commit *commitCommand, kept *nodeapi.Disk, outcome nodea
 	if e.ctx.Err() != nil {
 		return retry.Later(fmt.Errorf("the job was cancelled: %w", context.Cause(e.ctx)))
 	}
-	return commit.commit(e, kept.ID, func(trouble []nodeapi.Trouble) error {
+	judge := func(trouble []nodeapi.Trouble) error {
 		if outcome != nodeapi.JobPassed {
 			return nil
 		}
 		return checkWhole(slices.Concat(seen, trouble))
-	})
+	}
+	_, err := overRestart(e.ctx, e, time.Time{}, func() (struct{}, error) { return struct{}{}, commit.commit(e, kept.ID, judge) })
+	return err
 }
 
 // checkWhole refuses to make the next image from a disk that failed its guest, since a command may exit with 0 all the same.

@@ -81,7 +81,7 @@ func (c *runCommand) startNode(e *env, line *kong.Context) (stop func(), _ error
 	} else if err != nil {
 		return nil, err
 	}
-	c.Data, c.nodeIsOurs = n.Data(), true
+	c.Data = n.Data()
 	return func() {
 		if err := n.Close(); err != nil {
 			e.log.Warn("leaving the disk for the next standalone run to delete", "err", err)

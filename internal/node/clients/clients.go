@@ -23,7 +23,7 @@ type Role string
 const (
 	Open   Role = "open"   // it becomes the writer with its first write
 	Writer Role = "writer" // at most one process
-	Reader Role = "reader" // it came while another was the writer, and was offered a read-only disk
+	Reader Role = "reader" // it is a commit, or came while another was the writer, and was offered a read-only disk
 	Barred Role = "barred" // it was open when another became the writer
 )
 
@@ -50,6 +50,7 @@ type client struct {
 	passes  []*Pass // one for each connection
 	cutOff  bool    // the node or an earlier run of it dropped its connection, and it has not reconnected and hung up since
 	cutFrom uint64  // the disks to which that applies, as in marker
+	copier  bool    // it stands for one connection; see ExpectCopier
 	only    uint64  // the disk that a file server's entry stands for; 0 for any other process, and if the VM has one disk
 }
 
@@ -84,6 +85,7 @@ type Set struct {
 
 	mu      sync.Mutex
 	clients []*client
+	copiers []process.ID // see ExpectCopier
 	doubt   doubt
 	visits  int
 	visited bool // the folder has the marker that stands for all visits
@@ -122,6 +124,13 @@ func Load(disk vfs.FS, dir string, past Past, v1Namespace uint64, log *slog.Logg
 
 // Stranded lists the processes that Load found, dead or alive, but for those that only looked on while another wrote.
 func (s *Set) Stranded() []process.ID { return s.stranded }
+
+// ExpectCopier makes the next connection of a process a reader's. That is no guest, so a restart under it does the disk no harm.
+func (s *Set) ExpectCopier(id process.ID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.copiers = append(slices.DeleteFunc(s.copiers, func(other process.ID) bool { return other.Is(id) || !other.Alive() }), id)
+}
 
 // NoteUse counts the disk as used until now, though by no client.
 func (s *Set) NoteUse() { s.countVisits(0) }
@@ -340,13 +349,15 @@ func (s *Set) admit(id process.ID, disk uint64, asReader bool) *Pass {
 	}
 	s.prune()
 	i := slices.IndexFunc(s.clients, func(known *client) bool {
-		return known.id.PID == id.PID && known.id.Alive() && (known.only == 0 || known.only&disk != 0)
+		return known.id.PID == id.PID && known.id.Alive() && !known.copier && (known.only == 0 || known.only&disk != 0)
 	})
 	if i < 0 {
 		if !asReader && slices.ContainsFunc(s.clients, (*client).goneUndecided) {
 			return nil
 		}
-		if slices.ContainsFunc(s.clients, func(other *client) bool { return other.role == Writer && c.rivals(other) }) {
+		if slices.ContainsFunc(s.copiers, id.Is) {
+			c.role, c.copier, s.copiers = Reader, true, slices.DeleteFunc(s.copiers, id.Is)
+		} else if slices.ContainsFunc(s.clients, func(other *client) bool { return other.role == Writer && c.rivals(other) }) {
 			if !asReader {
 				return nil
 			}

@@ -13,7 +13,7 @@
 //
 //	Open --writes first--> Writer
 //	Open --another client writes first--> Barred
-//	Reader (it came while there was a writer)
+//	Reader (it is a commit, or came while there was a writer)
 //
 // A process has one role for all of a VM's disks. Only a [FileServer] has one for each, and competes only with that disk's clients.
 //

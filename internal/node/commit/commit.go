@@ -16,7 +16,7 @@ import (
 )
 
 // Open returns one of a VM's disks as a patch on its image, if judge accepts the trouble that it has been in.
-// Until release is called, the disk counts as in use.
+// Until release is called, the disk counts as in use. Any error that a restart of the node causes is a nodeapi.NodeDown.
 func Open(ctx context.Context, node nodeapi.Node, which nodeapi.Compare, judge func([]nodeapi.Trouble) error) (patch *publish.Patch, release func(), err error) {
 	vm, name := which.VM, which.Disk
 	changes, err := node.Changes(ctx, which)
@@ -46,11 +46,14 @@ func Open(ctx context.Context, node nodeapi.Node, which nodeapi.Compare, judge f
 	if errors.Is(err, fs.ErrPermission) {
 		return nil, nil, fmt.Errorf("opening the disk of VM %s: %w", vm, err)
 	} else if err != nil {
-		return nil, nil, retry.Later(fmt.Errorf("opening the disk of VM %s: %w", vm, err))
+		return nil, nil, retry.Later(nodeapi.NodeDown.Errorf("opening the disk of VM %s: %w", vm, err))
 	}
 	unlink := context.AfterFunc(ctx, func() { client.Close() }) // ends the reads
 	confirm := func() error {
 		_, err := node.Changes(ctx, nodeapi.Compare{VM: vm, ID: which.ID, Disk: name, Revision: changes.Revision})
+		if errors.Is(err, nodeapi.InUse) && which.ID != "" && changes.Disk.Kept { // only a restart gives a kept disk another revision
+			return nodeapi.NodeDown.Errorf("%w", err)
+		}
 		return err
 	}
 	read := func(p []byte, off int64) error {
@@ -59,6 +62,8 @@ func Open(ctx context.Context, node nodeapi.Node, which nodeapi.Compare, judge f
 			if cause := confirm(); errors.Is(cause, nodeapi.Damaged) {
 				return cause
 			}
+		} else if err != nil {
+			err = nodeapi.NodeDown.Errorf("%w", err)
 		}
 		return retry.Later(err)
 	}

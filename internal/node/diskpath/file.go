@@ -86,8 +86,9 @@ func (f *file) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut)
 	return fuse.ToStatus(err)
 }
 
+// StatFs gives the number of opens as that of files, for File.IsOpen.
 func (f *file) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
-	*out = fuse.StatfsOut{Blocks: uint64(f.size / 512), Bsize: 512, Frsize: 512, NameLen: unix.NAME_MAX}
+	*out = fuse.StatfsOut{Blocks: uint64(f.size / 512), Files: uint64(f.node.opens.Load()), Bsize: 512, Frsize: 512, NameLen: unix.NAME_MAX}
 	return fuse.OK
 }
 

@@ -146,7 +146,7 @@ func TestAnInterruptGetsNoReply(t *testing.T) {
 		ends := must.Get(syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_SEQPACKET|syscall.SOCK_NONBLOCK|syscall.SOCK_CLOEXEC, 0))
 		defer syscall.Close(ends[0])
 		must.Get(syscall.Write(ends[0], bytesOf(&fuse.InterruptIn{InHeader: fuse.InHeader{Opcode: opInterrupt, Unique: 9}, Unique: 8})))
-		must.Get(relayOn(t, File{Size: 4096}, ends[1]).take(new(buffer)))
+		must.Do(relayOn(t, File{Size: 4096}, ends[1]).take(new(buffer)))
 		synctest.Wait()
 		var reply fuse.OutHeader
 		if length, _ := syscall.Read(ends[0], bytesOf(&reply)); length > 0 {

@@ -80,13 +80,13 @@ func (r *relay) releaseKilled(ctx context.Context) {
 
 // run returns when the file has been unmounted, and its last user has closed it.
 func (r *relay) run() {
-	next := buffers.Get().(*buffer)
+	input := residentBuffer()
 	for {
 		fromKernel, fromNode := r.await()
 		r.mu.Lock()
 		var err error
 		for count := 0; fromKernel && count < maxBatch && err == nil; count++ {
-			next, err = r.take(next)
+			err = r.take(input)
 		}
 		if r.pipeline != nil && (r.pipeline.Send() != nil || fromNode && r.pipeline.Receive(r.answer) != nil) {
 			r.switchTo(nil)
@@ -112,19 +112,33 @@ func (r *relay) await() (fromKernel, fromNode bool) {
 	return sides[0].Revents != 0, sides[1].Revents != 0
 }
 
-// take reads one request into a buffer, and returns the buffer for the next. It needs r.mu.
-func (r *relay) take(into *buffer) (next *buffer, _ error) {
-	length, err := unix.Read(r.device, into[:])
-	if length <= 0 {
-		return into, cmp.Or(err, io.EOF)
-	} else if r.pass(into[:length]) {
-		return into, nil
+// residentBuffer returns a buffer whose pages are all in memory. If the kernel must fault one in for a server that has just been killed,
+// it fails the request that it was copying, and no successor gets that.
+func residentBuffer() *buffer {
+	b := new(buffer)
+	if unix.Mlock(b[:]) != nil { // over the user's limit, only swapping can still take a page away
+		for i := 0; i < len(b); i += 512 {
+			b[i] = 1
+		}
 	}
+	return b
+}
+
+// take reads one request. It needs r.mu.
+func (r *relay) take(input *buffer) error {
+	length, err := unix.Read(r.device, input[:])
+	if length <= 0 {
+		return cmp.Or(err, io.EOF)
+	} else if r.pass(input[:length]) {
+		return nil
+	}
+	request := buffers.Get().(*buffer)
+	copy(request[:], input[:length])
 	go func() {
-		r.serve(into[:length])
-		buffers.Put(into)
+		r.serve(request[:length])
+		buffers.Put(request)
 	}()
-	return buffers.Get().(*buffer), nil
+	return nil
 }
 
 // pass queues a request in the pipeline, if that can take it. It needs r.mu.

@@ -61,6 +61,12 @@ func (f File) Served() bool {
 	return !errors.Is(err, syscall.ENOTCONN) && !errors.Is(err, syscall.ECONNABORTED)
 }
 
+// IsOpen reports whether a process has a file open. Its server knows that even while the node is away.
+func (f File) IsOpen() bool {
+	var figures syscall.Statfs_t
+	return f.Served() && syscall.Statfs(f.Path, &figures) == nil && figures.Files > 0
+}
+
 // Lost reports whether a file has ceased to be served while its disk lasts. A server that ends with its disk does so after the socket has gone.
 func (f File) Lost() bool { return !f.Served() && !isGone(f.Socket) }
 

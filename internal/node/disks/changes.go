@@ -53,6 +53,7 @@ func (t *Table) Changes(caller context.Context, c nodeapi.Compare) (nodeapi.Chan
 		}
 		v.boot.Meter.ForgetDamage() // the guest may have overwritten the damaged range since
 		v.clients.NoteUse()
+		v.clients.ExpectCopier(nodeapi.CallerOf(ctx).Process)
 		t.followSeal() // if that fails, the commit's connection is refused
 		disk := v.record.All()[slot]
 		found := comparison{ctx: caller, clients: v.clients, images: t.boots.Images, vm: c.VM, disk: slots.NewDisk(v.disk, slot, disk.Size), revision: v.disk.Revision(), reads: v.boot.Commit}

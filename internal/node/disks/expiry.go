@@ -113,7 +113,7 @@ func (t *Table) CatchUp(name string) error {
 			return v, v.renewSockets()
 		}
 		if v.unclaimed() {
-			return t.renewed(t.fallBack(v, v.recordAfter(v.record.KeepAgain()))), nil
+			return t.renewed(t.fallBack(v, v.recordAfter(v.record.KeepAgain(false)))), nil
 		}
 		t.log.Info("a disk has expired", "vm", name, "ttl", v.record.TTL)
 		return nil, t.discard(v)

@@ -109,7 +109,7 @@ func commitOf(a nodeapi.Attach, caller nodeapi.Caller) *Commit {
 // resume begins a new tenancy, unless someone is copying the disk or booting from it.
 func (d *Disk) resume(a nodeapi.Attach, caller nodeapi.Caller) Step {
 	if d.Unclaimed { // this may be the retry of a resume that failed, and the job's end must not delete what was kept
-		d = &Disk{State: d.KeepAgain().Next}
+		d = &Disk{State: d.KeepAgain(false).Next.withLongerTTL(d.TTL, d.TTLFrom)}
 	}
 	next := d.newTenancy(a)
 	next.Kept, next.Commit = false, commitOf(a, caller)
@@ -173,13 +173,16 @@ func Detach(d *Disk, r nodeapi.Detach, caller nodeapi.Caller) (step Step, err er
 	case d.Unclaimed && d.InDoubt && !r.Force:
 		return Step{}, InDoubt(d.VM)
 	case d.Unclaimed: // the caller may be cleaning up after a resume that failed
-		step = d.KeepAgain()
+		step = d.KeepAgain(d.cutsOff(r))
 	default:
 		step = d.asLeft().end()
 	}
 	step.IfUnused = !r.Force
 	return step, nil
 }
+
+// cutsOff reports whether a request may take the disk from a process.
+func (d *Disk) cutsOff(r nodeapi.Detach) bool { return r.Force && d.InUse || d.InDoubt }
 
 func (d *Disk) keepAsAsked(r nodeapi.Detach, caller nodeapi.Caller) Step {
 	next := d.asLeft()
@@ -193,7 +196,7 @@ func (d *Disk) keepAsAsked(r nodeapi.Detach, caller nodeapi.Caller) Step {
 	if d.Commit != nil && !d.isJobs(r, caller) {
 		next.Commit = &Commit{Process: d.Commit.Process, Wanted: true}
 	}
-	step := next.keep(r.Force && d.InUse || d.InDoubt)
+	step := next.keep(d.cutsOff(r))
 	step.IfUnused = !r.Force && !d.Kept
 	return step
 }
@@ -233,8 +236,8 @@ func (d *Disk) JobEnded(outcome nodeapi.Outcome) Step {
 		return change(*found)
 	case outcome != nodeapi.JobPassed && s.Job.KeepOnFailure:
 		return s.keep(false)
-	case untouched && !found.Kept:
-		return change(*found)
+	case untouched && !found.Kept: // the source stays, since a default spares an attached disk
+		return change(found.withLongerTTL(d.TTL, found.TTLFrom))
 	default:
 		return s.end()
 	}

@@ -66,18 +66,18 @@ func (s State) withKeptTTL(before State) State {
 	return s
 }
 
-// KeepAgain undoes a resume that no write has followed.
-func (s State) KeepAgain() Step {
+// KeepAgain undoes a resume that no write has followed. cutOff is as for keep.
+func (s State) KeepAgain(cutOff bool) Step {
 	if s.KeptTTL != nil {
 		s.TTL, s.TTLFrom = *s.KeptTTL, s.KeptTTLFrom
 	}
-	return s.keep(false)
+	return s.keep(cutOff)
 }
 
-// withLongerTTL takes back a shortening of the time to live, by a resume that no write has followed.
-func (s State) withLongerTTL(before time.Duration, from Source) State {
-	if outlasts(before, s.TTL) {
-		s.TTL, s.TTLFrom = before, from
+// withLongerTTL takes another time to live if that is longer. A resume that no write has followed may only lengthen it.
+func (s State) withLongerTTL(other time.Duration, from Source) State {
+	if outlasts(other, s.TTL) {
+		s.TTL, s.TTLFrom = other, from
 	}
 	return s
 }
