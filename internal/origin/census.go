@@ -2,9 +2,12 @@ package origin
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"swarmboot/internal/image/index"
@@ -27,6 +30,8 @@ type census struct {
 	longestPause time.Duration // before a failed repair is tried again
 	begun        chan struct{} // closed once the images that were there at the start are counted
 	taking       sync.Mutex
+	stranded     atomic.Pointer[[]string]
+	unreadFile   unreadFile
 	unread       sync.Map // the store.Record, by name, of each image that was recorded before it was reread
 
 	mu     sync.Mutex
@@ -80,8 +85,9 @@ func (o *Origin) takeCensus() {
 	c.taking.Lock()
 	defer c.taking.Unlock()
 	var incomplete []duty
-	losses, bytes := o.store.Losses(), o.store.Size()
-	for _, image := range o.duties() {
+	losses, bytes, duties := o.store.Losses(), o.store.Size(), o.duties()
+	defer o.findStranded(duties)
+	for _, image := range duties {
 		last := c.last(image.Digest)
 		due := last.losses != losses || time.Now().After(last.due) || !last.whole() && last.bytes != bytes
 		if due && o.ctx.Err() == nil && !o.count(image.Record).whole() {
@@ -181,6 +187,27 @@ func (o *Origin) reportDamage() {
 	maps.DeleteFunc(c.counts, func(digest piece.Name, _ count) bool { return !kept[digest] })
 }
 
+// strandedProblem names the hosts whose disks stand on an image that neither the log nor the store has.
+func (o *Origin) strandedProblem() error {
+	if hosts := o.census.stranded.Load(); hosts != nil && len(*hosts) > 0 {
+		return fmt.Errorf("a disk stands on an image that the farm has lost (on %.300s): publish that image again, or detach the disk", strings.Join(*hosts, ", "))
+	}
+	return nil
+}
+
+// findStranded follows a census, which has asked the other origins for those images.
+func (o *Origin) findStranded(duties []duty) {
+	var hosts []string
+	duties = slices.DeleteFunc(duties, func(image duty) bool { return image.recorded || len(o.census.last(image.Digest).lacking) == 0 })
+	if len(duties) > 0 && o.farm.Status().Awake && o.confirm(o.ctx) == nil { // or the log may only be behind
+		nameless := o.catalog.Nameless()
+		for _, image := range duties {
+			hosts = append(hosts, nameless[image.Digest]...)
+		}
+	}
+	o.census.stranded.Store(new(slices.Compact(slices.Sorted(slices.Values(hosts)))))
+}
+
 // sawWhole takes the word of a check that has just passed.
 func (c *census) sawWhole(digest piece.Name) {
 	c.mu.Lock()
@@ -207,8 +234,10 @@ func (c *census) correct(images []catalog.Listing) []catalog.Listing {
 }
 
 func (o *Origin) awaitFirstCount() {
-	select {
-	case <-o.census.begun:
-	case <-time.After(time.Until(o.started.Add(countTimeout))):
+	for _, done := range []chan struct{}{o.census.begun, o.census.unreadFile.recalled} {
+		select {
+		case <-done:
+		case <-time.After(time.Until(o.started.Add(countTimeout))):
+		}
 	}
 }

@@ -28,7 +28,7 @@ func (o *Origin) identify(_ *http.Request, purpose originapi.Purpose) (originapi
 	}
 	status := o.farm.Status()
 	return originapi.Identity{Run: o.farm.run, Self: status.Self, Waking: !status.Awake, Farm: o.catalog.Farm(), Witness: o.witness,
-		ShutOut: o.revokedMemberKeys(), Restored: o.farm.Restored()}, nil
+		Origins: o.catalog.Summary().Origins, ShutOut: o.revokedMemberKeys(), Restored: o.farm.Restored()}, nil
 }
 
 // meet fails unless the farm can make a change now.
@@ -79,10 +79,8 @@ func (o *Origin) change(r *http.Request, asked catalog.Command) (catalog.Outcome
 	} else if release != nil {
 		defer release()
 	}
+	command.By = authorOf(ctx)
 	outcome, err := o.propose(context.WithoutCancel(ctx), command) // the locks are held until the outcome is known
-	if err == nil && outcome.Refusal == nil {
-		o.auditOutcome(ctx, command, outcome)
-	}
 	outcome.Image = o.catalog.WithProvenance(outcome.Image)
 	return outcome, err
 }
@@ -232,24 +230,4 @@ func (o *Origin) claim(ctx context.Context, words []string) (release func(), _ e
 		}
 	}
 	return release, nil
-}
-
-func (o *Origin) auditOutcome(ctx context.Context, command catalog.Command, outcome catalog.Outcome) {
-	if command.Bind != nil && command.Bind.Rereaders > 0 {
-		o.audit(ctx, "bootable", "image", outcome.Image.Name, "digest", outcome.Image.Digest, "tags", slices.Concat(command.Bind.Tags, command.Bind.Later))
-	} else if command.Bind != nil {
-		o.audit(ctx, "published", "image", outcome.Image.Name, "digest", outcome.Image.Digest)
-	}
-	for _, done := range slices.DeleteFunc(slices.Clone(outcome.Tagged), func(t catalog.Tagged) bool { return t.Stayed }) {
-		o.audit(ctx, "tagged", "tag", done.Tag, "image", done.Image.Name, "was", done.Was)
-	}
-	if len(outcome.Retired.Removed) > 0 {
-		o.audit(ctx, "removed", "images", outcome.Retired.Removed)
-	}
-	if command.Pardon {
-		o.audit(ctx, "accepted a loss of history")
-	}
-	for id := range command.ForgetHosts {
-		o.audit(ctx, "forgot", "host", id)
-	}
 }

@@ -3,7 +3,9 @@ package origin
 import (
 	"cmp"
 	"errors"
+	"math/bits"
 	"slices"
+	"sync"
 	"time"
 
 	"swarmboot/internal/image/store"
@@ -33,9 +35,11 @@ func (o *Origin) finishPublishes() {
 				}
 			}
 		}
-		for name := range o.reread.Range {
-			if o.catalog.Pending(name.(string)) == nil {
-				o.reread.Delete(name)
+		for _, notes := range []*sync.Map{&o.reread, &o.incomplete} {
+			for name := range notes.Range {
+				if o.catalog.Pending(name.(string)) == nil {
+					notes.Delete(name)
+				}
 			}
 		}
 		return failures
@@ -57,7 +61,7 @@ func (o *Origin) finish(record store.Record) error {
 		return err
 	}
 	if _, done := o.reread.Load(record.Name); !done {
-		if err := o.shelve(record); err != nil {
+		if err := o.shelveWithHelp(record); err != nil {
 			return err
 		} else if err := o.readWhole(record); err != nil {
 			return err
@@ -69,6 +73,24 @@ func (o *Origin) finish(record store.Record) error {
 		return nil
 	}
 	return o.keepPromises(record, false)
+}
+
+// shelveWithHelp asks the other origins for what is lacking, since each may have another part of an early upload.
+// That may be most of a large image for good, so it asks ever more rarely.
+func (o *Origin) shelveWithHelp(record store.Record) error {
+	err := o.shelve(record)
+	if !errors.Is(err, store.ErrIncomplete) {
+		return err
+	}
+	last, _ := o.incomplete.LoadOrStore(record.Name, uint(0))
+	looks := last.(uint) + 1
+	o.incomplete.Store(record.Name, looks)
+	for _, peer := range o.others {
+		if bits.OnesCount(looks) == 1 && o.fetch(o.ctx, peer, record) == nil {
+			return o.shelve(record)
+		}
+	}
+	return err
 }
 
 // keepPromises makes an image safe, and moves the tags that are due to it.

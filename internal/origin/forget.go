@@ -52,11 +52,7 @@ func (o *Origin) forget(r *http.Request, gone originapi.Forgetting) (was origina
 		was.Host = o.unlist(gone.Addr)
 		return was, nil
 	}
-	if err := o.forgetMember(r.Context(), gone); err != nil {
-		return was, err
-	}
-	o.audit(r.Context(), "forgot", "addr", gone.Addr)
-	return was, nil
+	return was, o.forgetMember(r.Context(), gone)
 }
 
 func (o *Origin) isMember(addr string) bool {
@@ -134,6 +130,6 @@ func (o *Origin) forgetMember(ctx context.Context, gone originapi.Forgetting) er
 	} else if err != nil {
 		return err
 	}
-	_, err := o.propose(ctx, catalog.Command{ForgetMember: gone.Addr})
+	_, err := o.propose(ctx, catalog.Command{ForgetMember: gone.Addr, By: authorOf(ctx)})
 	return err
 }

@@ -114,7 +114,8 @@ func (o *Origin) Health() dashboard.Health {
 	free, problem := o.condition.disk.State()
 	h := dashboard.Health{Key: o.peers.ring.Trust(), FreeBytes: free, StoreBytes: o.condition.storeBytes.Load(), Lacking: int(o.condition.lackingSpared.Load())}
 	for _, err := range []error{problem, o.condition.unreadable.Err(), o.condition.wrongKey.Err(), o.estranged(),
-		o.farm.Status().Problem, cmp.Or(o.restoreProblem(), o.catalog.CheckHistory()), o.lostLogProblem(), o.peers.ring.Problem(), o.keyBook.problem(), o.farm.alone.outdated.Err()} {
+		o.farm.Status().Problem, cmp.Or(o.restoreProblem(), o.catalog.CheckHistory()), o.lostLogProblem(), o.strandedProblem(),
+		o.peers.ring.Problem(), o.keyBook.problem(), o.farm.alone.outdated.Err()} {
 		if err != nil && !slices.Contains(h.Problems, err.Error()) {
 			h.Problems = append(h.Problems, err.Error())
 		}

@@ -66,14 +66,35 @@ func TestContributorsHoldUpNoRelease(t *testing.T) {
 	r.origins[0].holdLease(t.Context())
 }
 
-func TestAnOriginThatWasDroppedBetweenTheStagesReadsBeforeItCounts(t *testing.T) {
-	t.Parallel()
+// bootableAndUnread returns an origin that has recorded the farm's second image, which is only bootable, and has not read it.
+func bootableAndUnread(t *testing.T) (*site, store.Record) {
 	r := newRig(t, 2)
 	s, record := r.origins[1], r.publish("first", tinyImage)
 	record.Name = "second"
 	must.Get(s.ready(s.holdLease(t.Context()), originapi.Ready{Record: record, Extent: originapi.Whole}))
 	record = s.order(catalog.Command{Bind: &catalog.Binding{Record: record, Rereaders: 2}}).Image
 	must.Pass(t, s.shelve(record))
+	return s, record
+}
+
+func TestARestartDoesNotMakeAnUnreadImageCount(t *testing.T) {
+	t.Parallel()
+	s, record := bootableAndUnread(t)
+	readsPack := func(op crashfs.Op) bool { return op.Kind == crashfs.Read && strings.Contains(op.Path, "/packs/") }
+	mend := s.hangOn(readsPack)
+	s.order(catalog.Command{Bind: &catalog.Binding{Record: record}})
+	disk := s.backup()
+	mend()
+	o := &Origin{disk: disk, dir: "/store", catalog: catalog.New(time.Now)}
+	o.recallUnread()
+	if !o.census.isUnread(record.Name) {
+		t.Error("after a power cut, it would count as holding an image that it has not read")
+	}
+}
+
+func TestAnOriginThatWasDroppedBetweenTheStagesReadsBeforeItCounts(t *testing.T) {
+	t.Parallel()
+	s, record := bootableAndUnread(t)
 	var read atomic.Bool
 	s.failOn(func(op crashfs.Op) bool {
 		if op.Kind == crashfs.Read && strings.Contains(op.Path, "/packs/") {

@@ -80,7 +80,11 @@ func (o *Origin) join(config Config) error {
 		Peers: o.peers.listed, FS: sharedFiles{o.disk}, Dir: config.Store, WithRoom: o.withRoom, Log: o.log,
 		Machine: o.catalog, Format: catalog.Format, NewMachine: func() council.Machine { return catalog.New(time.Now) },
 		Shown: o.showMark, SetAside: o.reviewLostLog, Redial: o.peers.redial,
-		Seed: func() []byte { return encoded }, Found: catalog.Found, Inherit: catalog.Inherit, Call: o.callCouncil,
+		Seed: func() []byte {
+			o.catalog.Audit(o.auditEntry) // an earlier run has logged the entries that were on the disk
+			return encoded
+		},
+		Found: catalog.Found, Inherit: catalog.Inherit, Call: o.callCouncil,
 	})
 	if err != nil {
 		return err

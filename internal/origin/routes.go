@@ -89,12 +89,6 @@ type callerKey struct{}
 // callerOf takes the context of a request that guard has admitted.
 func callerOf(ctx context.Context) caller { return ctx.Value(callerKey{}).(caller) }
 
-// audit logs a change, with the key that made it.
-func (o *Origin) audit(ctx context.Context, change string, details ...any) {
-	from := callerOf(ctx)
-	o.log.Info(change, append(details, "key", from.String(), "from", from.addr)...)
-}
-
 // asOrigin refuses a request that needs a store of this farm's images.
 func (o *Origin) asOrigin(h handler) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {

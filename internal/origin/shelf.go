@@ -132,15 +132,21 @@ func (o *Origin) takeStrays(ctx context.Context) error {
 		case slices.Contains(conflicting, record):
 			err = errors.Join(err, o.setAside(ctx, record))
 		case !slices.Contains(unlogged, record.Name):
-			err = errors.Join(err, o.adopt(ctx, catalog.Command{Bind: &catalog.Binding{Record: record, Proposal: true, Anew: o.catalog.MayHaveServed(record)}}))
+			err = errors.Join(err, o.adopt(ctx, o.proposal(record, record)))
 		}
 	}
 	return err
 }
 
+// proposal binds a record for an image that the store holds, perhaps under another name.
+func (o *Origin) proposal(held, record store.Record) catalog.Command {
+	return catalog.Command{Bind: &catalog.Binding{Record: record, Proposal: true, Anew: o.catalog.MayHaveServed(held), Dated: time.Now().UTC()}}
+}
+
 // adopt proposes a command of this origin's own, unless the catalogue would refuse it.
 func (o *Origin) adopt(ctx context.Context, command catalog.Command) error {
 	command.ID, command.Began = rand.Text(), o.catalog.Summary().Decided
+	command.By = catalog.Author{Key: o.peers.ring.Standing().Name, Addr: o.addr}
 	outcome := o.catalog.Try(command)[0]
 	if outcome.Refusal != nil {
 		return outcome.Err()
@@ -154,7 +160,7 @@ func (o *Origin) setAside(ctx context.Context, record store.Record) error {
 	aside := catalog.Aside(record)
 	_, err := o.catalog.Image(aside.Name)
 	if errors.Is(err, store.ErrNotFound) {
-		err = o.adopt(ctx, catalog.Command{Bind: &catalog.Binding{Record: aside, Proposal: true, Anew: o.catalog.MayHaveServed(record)}})
+		err = o.adopt(ctx, o.proposal(record, aside))
 	}
 	if err != nil && !errors.Is(err, store.ErrRemoved) {
 		return err
@@ -191,6 +197,7 @@ func (o *Origin) shelve(record store.Record) error {
 	defer reserving.Wait()
 	reserving.Go(func() { _ = o.keepRoom() }) // the timer logs any failure
 	o.noteIfUnread(record)
+	reserving.Go(func() { _ = o.saveUnread() }) // likewise
 	if err := o.store.WithSpareRoom(func() error { return o.store.Restore(o.catalog.WithProvenance(record)) }); err != nil {
 		return err
 	}

@@ -2,16 +2,63 @@ package origin
 
 import (
 	"errors"
+	"maps"
+	"path/filepath"
+	"sync"
 
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/platform/statefile"
 )
 
 // An origin records a bootable image before it has reread it. A publish with --min-origins may then drop this origin, and make the image
 // safe without it. This file has the origin read such an image before it counts as holding it.
 
-// recallUnread notes the images that were only bootable when this origin last heard of them.
+const (
+	unreadName    = "unread.json"
+	unreadVersion = 1
+)
+
+// unreadFile carries the notes over a restart, since the log forgets that an image was only bootable.
+type unreadFile struct {
+	recalled chan struct{} // closed once the images that were noted and safe at the start have been read
+
+	mu    sync.Mutex
+	saved map[string]store.Record // by name
+}
+
+// saveUnread brings the file up to date. An origin with no other is never dropped from a publish.
+func (o *Origin) saveUnread() error {
+	f, notes := &o.census.unreadFile, map[string]store.Record{}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for name, record := range o.census.unread.Range {
+		notes[name.(string)] = record.(store.Record).Bare()
+	}
+	if maps.EqualFunc(notes, f.saved, store.Record.SameImage) || len(f.saved) == 0 && o.catalog.Summary().Origins < 2 {
+		return nil
+	}
+	err := statefile.Write(sharedFiles{o.disk}, filepath.Join(o.dir, unreadName), unreadVersion, notes)
+	if err == nil {
+		f.saved = notes
+	}
+	return err
+}
+
+func (o *Origin) keepReadingUnread() {
+	_ = errors.Join(o.saveUnread(), o.readUnread()) // the timer logs any failure
+	close(o.census.unreadFile.recalled)
+	o.every(lookPeriod, "read an image that became safe without it", func() error { return errors.Join(o.readUnread(), o.saveUnread()) })
+}
+
+// recallUnread notes the images in the file, and those that were only bootable when this origin last heard of them.
 func (o *Origin) recallUnread() {
+	f := &o.census.unreadFile
+	f.recalled = make(chan struct{})
+	f.saved, _ = statefile.Read[map[string]store.Record](o.disk, filepath.Join(o.dir, unreadName), unreadVersion) // without it, the scrub finds any damage
+	for name, record := range f.saved {
+		o.census.unread.Store(name, record)
+	}
 	if o.catalog.Summary().Origins < 2 {
 		return
 	}

@@ -17,12 +17,13 @@ The order of binding was taken for age, also where the log had only adopted a st
 
 The log marks each image whose publish it has not seen, with a number. Such an image counts as newer than another only if the log's order,
 that number and the dates all agree. At a founding the number is the store's, or the lowest that 0.4.0 had noted. For a later adoption it is
-the log's own, so the date decides. The upgrade marks all images of a 0.5.0 log, which may have adopted any of them.
+the log's own, so the date decides, unless that is still to come by the adopting origin's clock.
+The upgrade marks all images of a 0.5.0 log, which may have adopted any of them.
 
 ## Cost
 
-Images whose order is in doubt stay until enough ordinary publishes follow. An old image that is adopted with a date in the future still
-counts as new.
+Images whose order is in doubt stay until enough ordinary publishes follow. A wrong date that has already passed at the adoption cannot be told
+from a true one.
 
 ## Tried
 
@@ -33,3 +34,4 @@ counts as new.
 ## Test
 
 `TestOldImagesThatAreBoundAnewPushOutNoNewerOnes` and `test/known/fixed/n1522-*.sh`.
+`TestAnAdoptedImageWithADateInTheFuturePushesOutNoRelease` failed without the rule on dates that are still to come.

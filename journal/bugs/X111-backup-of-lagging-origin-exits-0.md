@@ -21,8 +21,9 @@ asked about its store.
 
 ## Cost
 
-A backup of such a store needs a key and a majority, with one member of this release, for the new route `/moment`. A dead member's backup
-passes until the farm's next change, since until then it lacks nothing.
+A backup of such a store needs a key and a majority, with one member of this release, for the new route `/moment`. It also needs an origin that
+runs on the store. At first it did not, and a dead member's nightly backup stayed green until the farm's next change. A member that is
+only paused still does, and until then its backup lacks nothing.
 
 ## Tried
 
@@ -32,4 +33,5 @@ revocations.
 ## Test
 
 `test/known/fixed/x111-backup-of-lagging-origin-exits-0.sh` and `TestABackupOfADeadMemberFailsUnlessItIsToBeUnconfirmed`.
+`test/known/fixed/x111-backup-of-dead-member-stays-green.sh` failed without the need for an origin.
 `TestBackupsTakenUnderLoadRestoreTheFarm` no longer excuses a farm with a witness.

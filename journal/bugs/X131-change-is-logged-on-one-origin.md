@@ -12,12 +12,19 @@ Only the origin that takes a command logs its caller. The holder of an origin's 
 
 The line is written by the request's handler, and most entries do not name the caller.
 
-## Why it is open
+## Fix
 
-The manual promises only that some origin logs a change, and says that one by an origin's key need not be logged. A record that a member
-cannot forge or skip needs commands signed by their callers, and snapshots that are checked against them. That is a feature, and no fix was
-built. The two commands that no origin logged are fixed under X198.
+Each entry names its caller, and every member writes the line when it applies the entry. So the origins' own changes are logged too, such as
+the adoption of a store's record. A member that takes another's log does not log again what it had applied.
+
+A member that catches up from a snapshot has no lines for what it missed, and the majority that made those changes has them. The holder of an
+origin's key can still put a false caller in an entry, or hand the others a forged snapshot. To prevent that, callers would have to sign commands,
+which is a feature. The manual says so.
+
+## Cost
+
+About 60 bytes in each entry. An entry that an origin of 0.5.0 has proposed is logged with an empty key on the others.
 
 ## Test
 
-`test/known/x131-change-is-logged-on-one-origin.sh` is expected to fail.
+`test/known/fixed/x131-change-is-logged-on-one-origin.sh` failed without the fix. `TestEachChangeIsAuditedOnce` covers repeats and replays.

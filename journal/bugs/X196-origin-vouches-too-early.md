@@ -18,19 +18,23 @@ the binding moved into the log.
 
 ## Fix
 
-An origin notes the images that it has recorded unread, and finds them again in its own log when it starts. Once such an image is safe, it
+An origin notes the images that it has recorded unread, and keeps the notes in `unread.json`. Once such an image is safe, it
 reads it before it lists it as held. It syncs the packs' folder before it tells a publisher that it is ready.
+
+The lead had a third part: origins with different parts of a dead early upload did not complete each other. An origin that finds such an
+image incomplete now asks the others, at its first, second, fourth and eighth look, and so on.
 
 ## Cost
 
-One sync of a folder, usually clean, for each stage of a publish. The note is only in memory, so an origin that restarts after it has heard
-that the image is safe, and before its reading ends, leaves any damage to the scrub.
+One sync of a folder, usually clean, for each stage of a publish. In a farm of several origins, one more small file is written beside a bootable
+image's record, at the same time.
 
 ## Tried
 
-The lead's third part was only read. Origins with different parts of a dead early upload do not complete each other, and the manual asks for
-a repeat of the publish there.
+At first the notes were only rebuilt from the log at a start. That missed an origin which restarted after it had heard that the image was
+safe, and before its reading had ended.
 
 ## Test
 
 `TestAnOriginThatWasDroppedBetweenTheStagesReadsBeforeItCounts` and `TestNoNameIsBoundOnPacksWhoseFolderIsUnsynced`.
+`TestARestartDoesNotMakeAnUnreadImageCount` and `TestOriginsWithDifferentPartsOfADeadUploadCompleteEachOther` failed without their fixes.

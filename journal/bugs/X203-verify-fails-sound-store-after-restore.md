@@ -18,10 +18,12 @@ The check needed every digest that a host says it uses.
 It excuses a digest that the log does not keep, if the store has no copy of that image's first page, sound or damaged. Both commands
 then name the host in a warning. So a node's key cannot stop backups with a made-up digest either.
 
+`verify` still asks the origins for such an image. Once no other origin has supplied it, `farm` names the host among the origin's problems.
+
 ## Cost
 
-`verify` no longer fetches such an image from another origin. A running origin still does.
+A node's key can raise that problem with a made-up digest.
 
 ## Test
 
-`test/known/fixed/x203-verify-fails-sound-store-after-restore.sh`.
+`test/known/fixed/x203-verify-fails-sound-store-after-restore.sh`. `x203-farm-hides-stranded-disk.sh`, beside it, failed without the report in `farm`.

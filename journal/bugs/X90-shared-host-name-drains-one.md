@@ -17,8 +17,12 @@ Each origin resolves the name by what it has heard, and the command takes the fi
 The command first asks every origin which addresses the name fits, and refuses if together they give more than one. The order goes only to origins that have answered that question.
 A host that is listed as missing counts too. Before, a name went to the one host that was up, so a namesake's restart was enough to drain the wrong host.
 
-A name that no answering origin has heard cannot count. That takes a host which reaches only an origin that the command does not. Needing every origin would close that, but no host could then be drained by name in an outage.
+A namesake may reach only an origin that the command does not. So a drain by name needs every origin of the farm, and otherwise exits 75 with the address that it has found.
+
+## Cost
+
+While an origin is down, a host is drained by its address or ID.
 
 ## Test
 
-`test/known/fixed/x90-shared-host-name-drains-one.sh`. `test/known/x90-*.sh` shows the case that remains, and is expected to fail.
+`test/known/fixed/x90-shared-host-name-drains-one.sh`. `x90-namesake-behind-unreached-origin.sh`, beside it, failed until every origin was needed.

@@ -12,6 +12,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/council"
 	"swarmboot/internal/platform/vfs"
 )
 
@@ -22,7 +23,7 @@ type Findings struct {
 	// Unrecorded images are whole, and lack only the record that their Damage has.
 	Unrecorded []store.Damage
 	Excused
-	// Arriving has the records of the Unfinished images.
+	// Arriving has the records of the Excused images, which another origin may have.
 	Arriving []store.Record
 	// Files is what is wrong with the log and the revocations, which only another member or a backup can replace.
 	Files error
@@ -46,7 +47,7 @@ func (f Folder) Inspect(ctx context.Context, st *store.Store) (Findings, error) 
 		return Findings{}, err
 	}
 	_, keysErr := f.revocations()
-	found := Findings{Arriving: before.unfinished, Files: errors.Join(before.logErr, keysErr), Log: before.log}
+	found := Findings{Arriving: before.unfinished, Files: errors.Join(before.logErr, f.checkSpareLog(), keysErr), Log: before.log}
 	for _, record := range found.Arriving {
 		found.Unfinished = append(found.Unfinished, record.Name)
 	}
@@ -70,7 +71,7 @@ func (f Folder) Inspect(ctx context.Context, st *store.Store) (Findings, error) 
 	after, err := f.owed(st) // a gc may have freed an image meanwhile
 	found.Damaged = slices.DeleteFunc(found.Damaged, func(damage store.Damage) bool {
 		if hosts := after.nameless[damage.Record.Digest]; len(hosts) > 0 && isAbsent(st, damage.Record.Digest) {
-			found.Stranded = append(found.Stranded, hosts...)
+			found.Stranded, found.Arriving = append(found.Stranded, hosts...), append(found.Arriving, damage.Record)
 			return true
 		}
 		return damage.Record.Name != "" && !after.live[damage.Name] && !slices.Contains(after.removed, damage.Record.Digest)
@@ -158,6 +159,13 @@ func (f Folder) owed(st *store.Store) (debts, error) {
 	return d, err
 }
 
+func (f Folder) checkSpareLog() error {
+	if err := council.CheckSpare(f.FS, f.Dir); err != nil {
+		return fmt.Errorf("the second copy of the store's catalogue needs `swarmboot images --check`, or a start of its origin: %w", err)
+	}
+	return nil
+}
+
 func explainLog(s saved, err error) error {
 	if errors.Is(err, catalog.ErrHistoryLost) && !s.hasLog {
 		err = fmt.Errorf("it has lost its log, and so its tags: %w", err)
@@ -167,7 +175,7 @@ func explainLog(s saved, err error) error {
 
 // uncacheRecords makes the catalogue's files and the images' records be read as the next boot would read them.
 func (f Folder) uncacheRecords() {
-	for _, pattern := range []string{"*.json", "images/*.json"} {
+	for _, pattern := range []string{"*.json", "log-copy/*.json", "images/*.json"} {
 		files, _ := fs.Glob(os.DirFS(f.Dir), pattern) // the pattern is well formed
 		for _, file := range files {
 			vfs.Uncache(filepath.Join(f.Dir, file))

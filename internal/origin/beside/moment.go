@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/retry"
 )
@@ -26,6 +27,9 @@ func (f Folder) awaitMoment(ctx context.Context, ask AskFarm) (moment originapi.
 	moment, err := ask(ctx, s.addrs)
 	if err != nil {
 		return moment, fmt.Errorf("it may lack changes, since the farm has not confirmed it (%s). %s", err.Error(), staleCure)
+	}
+	if !store.Claimed(f.FS, f.Dir) { // It may lack nothing yet, but a nightly job must not stay green until it does.
+		return moment, errors.New("no origin runs on the store, so it gets none of the farm's changes. " + staleCure)
 	}
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()

@@ -23,6 +23,7 @@ type Catalog struct {
 	heard   map[string]hearing // by ID
 	// inherited is what the store held when the state was last replaced.
 	inherited map[string]store.Record
+	auditor   auditor
 }
 
 // New returns an empty catalogue that measures time by a monotonic clock.
@@ -35,7 +36,12 @@ func (c *Catalog) Apply(_ uint64, entry []byte) []byte {
 	command := Decode(entry)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	outcome, _ := json.Marshal(c.state.apply(command)) // its times all came from JSON
+	awaited := c.auditor.awaits(command, c.state)
+	done := c.state.apply(command)
+	if awaited && done.Refusal == nil {
+		c.auditor.hear(command, done)
+	}
+	outcome, _ := json.Marshal(done) // its times all came from JSON
 	c.applied = c.now()
 	if command.Hear == nil {
 		c.announce()
@@ -61,6 +67,7 @@ func (c *Catalog) Restore(snapshot []byte) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.carryHostsTo(state)
+	c.auditor.history, c.auditor.steps = c.state.History, c.state.Steps
 	c.state, c.applied, c.inherited = state, c.now(), c.held
 	c.announce()
 	return nil

@@ -19,6 +19,7 @@ type Command struct {
 	// Began is History.Decided from just before the command was first sent.
 	Began uint64    `json:"began,omitempty"`
 	At    time.Time `json:"at,omitzero"` // by the proposer's clock; it orders nothing
+	By    Author    `json:"by,omitzero"` // only for the members' own logs
 	Tick  Tick      `json:"tick,omitzero"`
 
 	// The commands with an ID.

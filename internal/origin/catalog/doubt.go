@@ -39,7 +39,10 @@ func (s *State) doubtOrder() {
 // noteAdoption follows the first binding of a store's record.
 func (s *State) noteAdoption(b Binding) {
 	name := s.Names[b.Record.Name]
-	name.FormerSeq = new(s.Seq) // the store's own number says nothing, since the store may have been empty
+	name.FormerSeq = new(s.Seq)                                            // the store's own number says nothing, since the store may have been empty
+	if !b.Dated.IsZero() && b.Record.Published.Sub(b.Dated) > clockSlack { // nor does a date that is yet to come
+		name.FormerSeq = new(uint64(0))
+	}
 	s.Names[b.Record.Name] = name
 	if !b.Anew {
 		return

@@ -31,7 +31,7 @@ type Binding struct {
 	Proposal bool `json:"proposal,omitempty"`
 	// Anew marks a proposal that an earlier log may have given to hosts.
 	Anew bool `json:"anew,omitempty"`
-	// Dated is the publisher's date, and the record has the origin's.
+	// Dated is the publisher's date, and the record has the origin's. For a proposal it is the other way round.
 	Dated time.Time `json:"dated,omitzero"`
 	// Base names the image that the publish reads in place of a backing file. Its repeat needs that until the image is safe.
 	Base string `json:"base,omitempty"`

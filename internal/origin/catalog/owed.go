@@ -32,13 +32,13 @@ func (c *Catalog) Nameless() map[piece.Name][]string {
 }
 
 // Releases reports whether the farm has done with a digest that a saved log still keeps. An origin of the same farm that is not
-// behind that log must have answered, and none may keep the digest.
+// behind that log must have given a confirmed answer, since one that is cut off misses the hosts' claims. None may keep the digest.
 func (all Overview) Releases(digest piece.Name, saved Summary) (released bool) {
 	for _, inventory := range all.inventories {
 		if slices.ContainsFunc(inventory.Images, func(image Listing) bool { return image.Digest == digest }) {
 			return false
 		}
-		released = released || !inventory.Farm.Excludes(saved.Farm) && inventory.Decided >= saved.Decided
+		released = released || inventory.Doubt == "" && !inventory.Farm.Excludes(saved.Farm) && inventory.Decided >= saved.Decided
 	}
 	return released && saved.Farm != ""
 }

@@ -8,6 +8,7 @@ import (
 
 	"swarmboot/internal/origin/council/member"
 	"swarmboot/internal/platform/statefile"
+	"swarmboot/internal/platform/vfs"
 )
 
 // This file has the copies of a log that a folder keeps because no other member has them. See docs/formats/log.md.
@@ -26,6 +27,17 @@ func (c *Council) read() (member.Log, error) {
 		return spare, nil
 	}
 	return log, err
+}
+
+// CheckSpare is for a program beside a store. It fails if a lone log's second copy is damaged, and so could not replace the first.
+func CheckSpare(disk vfs.FS, dir string) error {
+	_, err := readBeside(disk, filepath.Join(dir, spareDir))
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if log, _ := readBeside(disk, dir); !log.Lone() { // the copy is on its way out, or Load tells of a worse fault
+		return nil
+	}
+	return err
 }
 
 // write saves a log. A second copy exists only while it has every change, so it goes before another member can make one.

@@ -64,12 +64,26 @@ func (c *Client) Drain(ctx context.Context, host string, d Drain) (Drained, erro
 		return Drained{}, err
 	} else if addrs := sortedSet(slices.Collect(maps.Values(named))...); len(addrs) > 1 {
 		return Drained{}, SeveralHosts(host, addrs)
+	} else if byName := len(addrs) == 1 && addrs[0] != host; byName && !d.Look && (err != nil || !q.isWhole()) {
+		return Drained{}, retry.Later(errors.Join(fmt.Errorf("an origin has not answered, or is not in --origins, and it may know another host "+
+			"with the name %.80q: give the address, which is %s for this one", host, addrs[0]), err))
 	}
 	drained, failures := askInTurn[Drained](ctx, c, slices.Sorted(maps.Keys(named)), PathDrain, RemoteDrain{host, d})
 	if failures != nil { // The host may be checked in only with an origin that has not answered.
 		return drained, errors.Join(err, failures)
 	}
 	return drained, nil
+}
+
+// isWhole reports whether it has every origin of the farm. An origin of 0.5.0 does not say how many those are, and one that is waking may not know.
+func (q Quorum) isWhole() bool {
+	origins := 0
+	for _, who := range q.who {
+		if !who.Waking {
+			origins = max(origins, who.Origins)
+		}
+	}
+	return q.Copies() >= origins && (origins > 0 || !slices.ContainsFunc(q.named, func(addr string) bool { return !q.Has(addr) }))
 }
 
 // SeveralHosts refuses a name that does not single out one host.

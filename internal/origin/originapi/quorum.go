@@ -39,7 +39,8 @@ type Identity struct {
 	Self    string         `json:"self,omitempty"` // its address among the members
 	Farm    catalog.FarmID `json:"farm,omitempty"`
 	Witness bool           `json:"witness,omitempty"`
-	Waking  bool           `json:"waking,omitempty"` // it has yet to enter a log, and so makes no change
+	Origins int            `json:"origins,omitempty"` // how many its farm has
+	Waking  bool           `json:"waking,omitempty"`  // it has yet to enter a log, and so makes no change
 	// ShutOut has the revocations of keys that members have used. A command keeps none, and must not send images to such an origin.
 	ShutOut []keys.Revocation `json:"shut_out,omitempty"`
 	// Restored is the time of the backup that its log is from, until another member or the operator vouches for that.

@@ -1,0 +1,58 @@
+package origin
+
+import (
+	"context"
+	"slices"
+
+	"swarmboot/internal/origin/catalog"
+)
+
+// This file logs who has done what. Every member logs the entries that it applies, so the record outlasts any one machine,
+// and no member can change the farm without the others' logging it.
+
+// audit logs a request that changes something outside the log, with the key that made it.
+func (o *Origin) audit(ctx context.Context, change string, details ...any) {
+	o.auditBy(authorOf(ctx), change, details...)
+}
+
+func (o *Origin) auditBy(author catalog.Author, change string, details ...any) {
+	o.log.Info(change, append(details, "key", author.Key, "from", author.Addr)...)
+}
+
+func authorOf(ctx context.Context) catalog.Author {
+	from := callerOf(ctx)
+	return catalog.Author{Key: from.String(), Addr: from.addr}
+}
+
+// auditEntry is called with the council's lock held.
+func (o *Origin) auditEntry(command catalog.Command, outcome catalog.Outcome) {
+	by := command.By
+	if command.Bind != nil && command.Bind.Rereaders > 0 {
+		o.auditBy(by, "bootable", "image", outcome.Image.Name, "digest", outcome.Image.Digest, "tags", slices.Concat(command.Bind.Tags, command.Bind.Later))
+	} else if command.Bind != nil {
+		o.auditBy(by, "published", "image", outcome.Image.Name, "digest", outcome.Image.Digest)
+	}
+	for _, done := range outcome.Tagged {
+		if !done.Stayed {
+			o.auditBy(by, "tagged", "tag", done.Tag, "image", done.Image.Name, "was", done.Was)
+		}
+	}
+	if command.Bind != nil && len(command.Bind.Promised) > 0 {
+		o.auditBy(by, "settled promised tags", "tags", command.Bind.Promised, "image", outcome.Image.Name)
+	}
+	if len(outcome.Retired.Removed) > 0 {
+		o.auditBy(by, "removed", "images", outcome.Retired.Removed)
+	}
+	if len(outcome.Swept.Freed) > 0 {
+		o.auditBy(by, "emptied the trash", "images", outcome.Swept.Freed)
+	}
+	if command.Pardon {
+		o.auditBy(by, "accepted a loss of history")
+	}
+	for id := range command.ForgetHosts {
+		o.auditBy(by, "forgot", "host", id)
+	}
+	if command.ForgetMember != "" {
+		o.auditBy(by, "forgot", "addr", command.ForgetMember)
+	}
+}
