@@ -55,7 +55,9 @@ func (c *libvirtHookCommand) prepare(e *env, domain hypervisor.Domain) error {
 	if err != nil {
 		return err
 	}
-	attach := []string{"attach", "--fresh=false", "--vm=" + c.vm(), "--socket=" + disk.Socket, "--socket-owner=" + cmp.Or(disk.Owner, "libvirt-qemu")}
+	attach := []string{
+		"attach", "--fresh=false", "--format=uri", "--vm=" + c.vm(), "--socket=" + disk.Socket, "--socket-owner=" + cmp.Or(disk.Owner, "libvirt-qemu"),
+	}
 	return runOverRestart(e, append(attach, source...)...)
 }
 
@@ -93,6 +95,11 @@ func (c *libvirtHookCommand) restore(_ *env, domain hypervisor.Domain) error {
 	if err := hypervisor.SystemDriver.CheckRestore(domain, began); err != nil {
 		return err
 	}
+	if record, err := disk.vms.Load(c.vm()); err != nil {
+		return err
+	} else if record.Kept { // the guest's next stop would delete it
+		return fmt.Errorf("the saved guest's disk was kept for inspection; `swarmboot attach %s --vm %s --resume` lets it be restored", record.Image, c.vm())
+	}
 	return disk.BeginRestore()
 }
 
@@ -129,8 +136,12 @@ func (c *libvirtHookCommand) stopped(e *env, domain hypervisor.Domain) error {
 		return ignoreOtherDriver(err)
 	}
 	disk, err := c.disk()
-	if err != nil {
-		return err
+	if err != nil { // libvirt has already saved the guest, so a wrong config file must not stop the note
+		socket, unlinked := os.Readlink(domain.Metadata.Disk.Socket)
+		if unlinked != nil {
+			return errors.Join(err, unlinked)
+		}
+		disk = c.diskOn(nodeapi.Client{Data: filepath.Dir(filepath.Dir(socket))})
 	}
 	if err := disk.NoteSave(began); err != nil { // release spares a kept disk too
 		return errors.Join(err, runOverRestart(e, "detach", "--keep", "--ttl=0", "--force=false", c.vm()))
@@ -185,9 +196,12 @@ func (c *libvirtHookCommand) disk() (hookDisk, error) {
 	if err != nil {
 		return hookDisk{}, wrongValue{err}
 	}
-	node := line.Host.Detach.node()
+	return c.diskOn(line.Host.Detach.node()), nil
+}
+
+func (c *libvirtHookCommand) diskOn(node nodeapi.Client) hookDisk {
 	vms := records.VMsIn(vfs.OS, filepath.Join(node.Data, "vms"))
-	return hookDisk{vms.SavedGuest(c.vm()), vms, node}, nil
+	return hookDisk{vms.SavedGuest(c.vm()), vms, node}
 }
 
 func refuseMigration(*env, hypervisor.Domain) error {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -51,9 +52,7 @@ func (s DomainStatus) HasOldMemory() bool {
 // CheckRestore refuses a file of the domain's memory that the driver has open, if it was written before the last save began.
 // Only its time tells one save's file from another's.
 func (d Driver) CheckRestore(domain Domain, lastSave time.Time) error {
-	pid, _ := os.ReadFile(filepath.Join(string(d), "driver.pid"))                 // without it, no file is found
-	open, _ := filepath.Glob("/proc/" + strings.TrimSpace(string(pid)) + "/fd/*") // the pattern is sound
-	for _, file := range open {
+	for _, file := range d.openFiles() {
 		info, err := os.Stat(file)
 		if err == nil && info.Mode().IsRegular() && writtenBefore(info.ModTime(), lastSave) && isMemoryOf(domain, file) {
 			name, _ := os.Readlink(file) // it is only for the message
@@ -62,6 +61,21 @@ func (d Driver) CheckRestore(domain Domain, lastSave time.Time) error {
 		}
 	}
 	return nil
+}
+
+// openFiles includes those of the driver's helpers, one of which reads a saved file under --bypass-cache.
+func (d Driver) openFiles() (files []string) {
+	text, _ := os.ReadFile(filepath.Join(string(d), "driver.pid")) // without it, no file is found
+	pid, err := strconv.Atoi(strings.TrimSpace(string(text)))
+	if err != nil {
+		return nil
+	}
+	driver := process.Of(pid)
+	for _, id := range append(driver.Descendants(), driver) {
+		open, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", id.PID)) // the pattern is sound
+		files = append(files, open...)
+	}
+	return files
 }
 
 // writtenBefore allows for a file's time that lags the clock by a tick, or that a copy has cut to whole seconds.

@@ -31,6 +31,9 @@ func adoptOrphans() error {
 // descendants lists our living children that started at that tick or later, and all that descend from them, parents first.
 func descendants(since uint64) []ID { return descendantsOf(os.Getpid(), since) }
 
+// Descendants lists the living processes that descend from it.
+func (id ID) Descendants() []ID { return descendantsOf(id.PID, id.Start) }
+
 func descendantsOf(ancestor int, since uint64) (found []ID) {
 	children := byParent(since)
 	for parents := []ID{{PID: ancestor}}; len(parents) > 0; parents = parents[1:] {
