@@ -177,6 +177,10 @@ func TestARestartedOriginDoesNotPassOffPartOfAStormAsTheWhole(t *testing.T) {
 	page.shows("#images table", "Started", "2")
 	page.shows("#images table", "Latest storm", `[^,]*\d`)
 	f.awaitHeard(host, "ended")
+	must.Pass(t, f.Origins.Kill())
+	for _, origin := range f.Origins { // as if the kill had come before the VM was saved
+		must.Pass(t, os.RemoveAll(filepath.Join(origin.Data, "ended.json")))
+	}
 	must.Pass(t, f.Origins.Restart())
 	page.shows("#images table", "Started", "≥ 1")
 	page.shows("#images table", "Latest storm", ".*, in part")
@@ -185,7 +189,7 @@ func TestARestartedOriginDoesNotPassOffPartOfAStormAsTheWhole(t *testing.T) {
 	f.says("only those that the origin remembers")
 }
 
-// awaitHeard waits until a host has stopped repeating an ended VM to the origins, so that their restart loses it.
+// awaitHeard waits until a host has stopped repeating an ended VM to the origins, so that only their files have it.
 func (f watchedFarm) awaitHeard(m *rig.Machine, vm string) {
 	f.t.Helper()
 	f.until(m.Name+" to drop "+vm, func() (any, bool) {

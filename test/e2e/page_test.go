@@ -8,6 +8,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -65,11 +67,14 @@ func (p livePage) search(text string) {
 	p.Await(fmt.Sprintf(`window.found?.innerText.includes("“%s”")`, text))
 }
 
+// says waits until one output of `farm` has every part. That may be another origin's view than the page's, and a report behind it.
 func (f watchedFarm) says(parts ...string) {
 	f.t.Helper()
-	out, err := f.farm()
-	must.Pass(f.t, err)
-	f.expectText(out, parts...)
+	f.until(fmt.Sprintf("farm to say %q", parts), func() (any, bool) {
+		out, err := f.farm()
+		must.Pass(f.t, err)
+		return out, !slices.ContainsFunc(parts, func(part string) bool { return !strings.Contains(out, part) })
+	})
 }
 
 func (f watchedFarm) publishAll(names ...string) {
