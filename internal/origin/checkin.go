@@ -52,11 +52,16 @@ func (o *Origin) checkIn(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if err := o.roster.Join(hello); err != nil {
-		return err
+	if clash {
+		o.settleClash(ctx, v)
 	}
-	defer o.unlistIfLeft(hello.Caller.ID)
-	defer o.roster.Leave(hello.Self.Addr)
+	if !v.stranger {
+		if err := o.roster.Join(hello); err != nil {
+			return err
+		}
+		defer o.unlistIfLeft(hello.Caller.ID)
+		defer o.roster.Leave(hello.Self.Addr)
+	}
 	if err := v.send(o.welcome(v, clash)); err != nil {
 		return err
 	}
@@ -154,7 +159,7 @@ func (o *Origin) takePulses(v *visit, messages originapi.Messages) {
 				return // its next check-in hears why
 			}
 		}
-		if pulse.Report != nil {
+		if pulse.Report != nil && !v.stranger {
 			if checkStates(pulse.Report.Drain, pulse.Report.Stock) != nil {
 				return // likewise
 			}

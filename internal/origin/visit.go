@@ -16,6 +16,7 @@ type visit struct {
 	originapi.Hello
 	number   uint64 // higher for a later visit
 	from     string // the IP address that it came from
+	stranger bool   // another host listens at its address; set before the welcome, under visits.mu
 	end      func()
 	ended    <-chan struct{}
 	welcomed chan struct{} // closed once the host has been sent its first line

@@ -53,6 +53,7 @@ func (all *visits) finish(v *visit) {
 			delete(all.named, name)
 		}
 	}
+	all.dismissStrangers(v.Self.Addr)
 }
 
 // of returns the visits with an ID or an address, the oldest first.

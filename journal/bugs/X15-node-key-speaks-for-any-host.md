@@ -41,9 +41,19 @@ while every origin is up. A host of an earlier release can still be spoken for, 
 - Forgetting the old ID at the check-in. Another origin may have a higher horizon for it, or a statement from a copy.
 - A certificate for each host would also allow revoking one alone. That is a feature, and changes how every farm is set up.
 
+## Another host's address
+
+A node's key could also check in under a running host's address, and so change that entry of the roster. No key says which addresses are its
+holder's. Refusing the second caller was rejected, since a thief who called first would lock the true host out.
+
+A host now gives its ID to whoever opens a link to it. When two hosts have checked in with one address, the origin calls that address, and only
+the host that answers there has the entry. The other still gets the roster, and its disks still count. This costs one connection for each
+clash. If the origin cannot reach the address within 2 s, or the host there is of an earlier release, the latest caller has the entry, as before.
+`test/known/fixed/x15-node-key-takes-running-hosts-place.sh` failed without this, and tries both orders.
+
 ## What stays open
 
-A node's key can still check in under another host's address, which changes that entry of the roster, and can hold back `gc` by
-saying that it has a disk. No key says which addresses are its holder's, and a disk's image must be spared on its host's word.
-Refusing a second label at an address was rejected, since a thief who called first would then lock the true host out. `revoke` and
-`forget` end both. `test/known/x15-node-key-takes-another-hosts-place.sh` is expected to fail.
+A node's key can take the entry of a host that is off, until that returns, or list an address at which nobody listens. Calling every host at
+each check-in would close that, but would shut out the hosts that an origin cannot call, which works today. It can also hold back `gc` by saying
+that it has a disk, since a disk's image must be spared on its host's word. `revoke` and `forget` end both.
+`test/known/x15-node-key-takes-another-hosts-place.sh` is expected to fail.

@@ -87,6 +87,8 @@ type Hello struct {
 	Roster  RosterSums     `json:"roster,omitzero"` // of the roster that it has
 	// Returning means that this process has been checked in here before, so the other hosts most likely have its entry as it is.
 	Returning bool `json:"returning,omitempty"`
+	// Identifies means that the host gives its ID to whoever opens a link to it.
+	Identifies bool `json:"identifies,omitempty"`
 }
 
 // Welcome answers a Hello.

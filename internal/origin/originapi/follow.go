@@ -51,6 +51,7 @@ type Follower struct {
 	OnPreview func(Preview)
 	// OnRevocation is called, perhaps concurrently, when the client's ring has learned of a revoked key.
 	OnRevocation func()
+	Identifies   bool // as in Hello
 	// OnStorm hears when a storm begins and ends.
 	OnStorm func(on bool)
 	// OnAsk answers an origin, perhaps concurrently. ctx ends with the check-in.
@@ -161,7 +162,7 @@ func (f *following) roster() ([]grid.Member, RosterSums) {
 }
 
 func (f *following) hello(origin string, returning bool, sums RosterSums) Hello {
-	hello := Hello{Self: f.Self, Run: f.run, Caller: f.client.ledger.Statement(), Origins: f.client.origins, Roster: sums}
+	hello := Hello{Self: f.Self, Run: f.run, Caller: f.client.ledger.Statement(), Origins: f.client.origins, Roster: sums, Identifies: f.Identifies}
 	if f.Report != nil {
 		report := f.Report()
 		hello.Self.Drain, hello.Self.Mbit, hello.Self.Stock = report.Drain, report.Mbit, report.Stock

@@ -32,6 +32,8 @@ type Server struct {
 	// Pull, if it is set before Serve, gets a piece that the store lacks from elsewhere, or returns nil. Idle requests are never pulled.
 	Pull func(context.Context, piece.Name, piece.Urgency) []byte
 
+	id atomic.Pointer[func() string] // see Identify
+
 	store     Store
 	courier   *Courier
 	log       *slog.Logger
@@ -105,7 +107,7 @@ func (s *Server) Serve(ctx context.Context, conn *tls.Conn, handler Handler) {
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { raw.Close() })()
 	raw.tuneForPieces()
-	hello, err := greet(conn, "", s.Site)
+	hello, err := greet(conn, s.identity(), s.Site)
 	if err == nil {
 		c := &Client{server: s, ctx: ctx, addr: hello.Addr, site: hello.Site, exchange: newExchange(conn, newOutbox()), pulls: newPulls()}
 		c.writePieces = c.writeDue

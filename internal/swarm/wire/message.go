@@ -19,7 +19,7 @@ type Kind uint8
 
 // Messages from the caller, then from the server.
 const (
-	Hello     Kind = iota + 1 // Size (the version), Site, Addr (the caller's); the server answers in kind
+	Hello     Kind = iota + 1 // Size (the version), Site, Addr (the caller's); the server answers in kind, with any host ID as Addr
 	Ask                       // Name, Size, Urgency, Guest, Mode, Rank
 	Promote                   // Name, Urgency, Guest: an open request became more urgent
 	Cancel                    // Name
