@@ -157,7 +157,7 @@ func ignoreOtherDriver(err error) error {
 	return err
 }
 
-// release ends the disk, unless a saved guest counts on it. If the node stays away, its next run does that.
+// release ends the disk, unless a saved guest counts on it. If the node stays away or the disk is in use, the node does that later.
 func (c *libvirtHookCommand) release(e *env, _ hypervisor.Domain) error {
 	disk, err := c.disk()
 	if err != nil {
@@ -167,11 +167,11 @@ func (c *libvirtHookCommand) release(e *env, _ hypervisor.Domain) error {
 		return errors.Join(err, disk.EndRestore())
 	}
 	err = c.detach(e)
-	if !errors.Is(err, nodeapi.NodeDown) {
+	if !errors.Is(err, nodeapi.NodeDown) && !errors.Is(err, nodeapi.InUse) {
 		return err
 	}
 	record, unread := disk.vms.Load(c.vm())
-	if unread != nil {
+	if unread != nil || record.Holder() != nil {
 		return errors.Join(err, unread)
 	}
 	return disk.node.NotePassed(record.ID)
