@@ -302,6 +302,7 @@ current figures. [testing/](testing) has the other testers' reports, with the le
 | [testing/stages-and-changes](testing/stages-and-changes.md) | Six faults of staged publishes, `--base`, `verify` and `--wait`, and what held for overlays and reflink copies. |
 | [testing/costs-and-gaps](testing/costs-and-gaps.md) | What the fixes of 0.4.0 cost together. |
 | [testing/core-record-0.5.0](testing/core-record-0.5.0.md), [clients and connectors](testing/clients-and-connectors-0.5.0.md), [operator](testing/operator-0.5.0.md) | 26 new faults in 0.5.0, and what held. |
+| [testing/clients-and-connectors-0.6.0](testing/clients-and-connectors-0.6.0.md) | 14 faults of jobs, files and the libvirt hook, and what held. |
 | [testing/fixes-of-jobs](testing/fixes-of-jobs.md), [gc and tags](testing/fixes-of-gc-and-tags.md), [the log](testing/fixes-of-the-log.md) | 19 faults in and beside those fixes, and what held. |
 | [testing/fixes-of-files-and-formats](testing/fixes-of-files-and-formats.md) | Seven faults in the fixes of `--file` and of source formats, and what held. |
 | [testing/fixes-of-backups-keys-and-reads](testing/fixes-of-backups-keys-and-reads.md) | Six faults in the fixes of backups, keys, placing and the libvirt hook, and what held. |
