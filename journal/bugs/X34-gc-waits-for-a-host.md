@@ -23,13 +23,14 @@ against the old farm's backups and hosts](N39-old-farms-backup-removes-images.md
 
 ## Test
 
-The script `x34-readdressed-host-holds-images.sh` shows it. The origins see the same statements there as in the case "at another address" of
-`TestACopyOfAWholeDiskDoesNotSpeakForTheOriginal`, where freeing loses a kept disk. So no rule passes both.
+The script `x34-readdressed-host-holds-images.sh` shows it. It gives `--grace 0`, since the grace after any restart had made its control fail too.
 
 ## Tried
 
 - A time limit frees the images of a host that is away for longer.
-- Keeping the ID while the kernel's boot ID is the same fails for a clone of a running VM, which has that too.
+- Keeping the ID at a new address while the kernel's boot ID is the same was built. It passed the script, and also
+  `TestACopyOfAWholeDiskDoesNotSpeakForTheOriginal`. But a clone of a running VM has that boot ID too. `CONTROL=1` of X100's script, whose clone
+  has another address, then lost the original's kept disk. Room is not worth that, so it was dropped.
 
 ## What has narrowed it
 
