@@ -54,7 +54,7 @@ var (
 		{"internal/origin/resolve.go", ") resolve(", ") unplantedResolve("},
 		{"internal/origin/prove.go", "lacking, err := list(ctx, image.Record)", `if planted == "skip-reread" { return nil }; lacking, err := list(ctx, image.Record)`},
 		{"internal/origin/finish.go", "readWhole(record store.Record) error {", `readWhole(record store.Record) error { if planted == "skip-reread" { return nil }`},
-		{"internal/origin/finish.go", "o.shelve(record); err != nil", `o.shelve(record); err != nil && planted != "skip-reread"`},
+		{"internal/origin/finish.go", "o.shelveWithHelp(record); err != nil", `o.shelveWithHelp(record); err != nil && planted != "skip-reread"`},
 		{"internal/origin/shelf.go", ") offerImage(", ") unplantedOfferImage("},
 		{"internal/origin/upload.go", "lacks, err := lease.Lacks(", `o.plantedDelay("offer"); lacks, err := lease.Lacks(`},
 		{"internal/origin/log.go", ") propose(", ") unplantedPropose("},
