@@ -125,11 +125,33 @@ func (c *serveFilesCommand) fateWithoutNode() diskpath.Fate {
 
 // NoteRefusal implements diskpath.Node. A node that stays away for longer counts that as trouble by itself.
 func (c *serveFilesCommand) NoteRefusal(ctx context.Context, cause error) {
+	failure := nodeapi.FileFailure{VM: c.VM, Socket: c.Files[0].Socket, Message: cause.Error()}
+	c.patiently(ctx, func(ctx context.Context) error { _, err := c.node().FileFailed(ctx, failure); return err })
+}
+
+// Lease implements diskpath.Node. A node of 0.5.0 grants none.
+func (c *serveFilesCommand) Lease(ctx context.Context, socket string) (recalled <-chan struct{}, end func(), _ error) {
+	leased, err := c.node().Lease(ctx, nodeapi.Lease{VM: c.VM, Socket: socket})
+	if errors.Is(err, nodeapi.NodeDown) {
+		return nil, nil, err
+	}
+	return leased.Recalled, leased.End, nil
+}
+
+// Whole implements diskpath.Node.
+func (c *serveFilesCommand) Whole(ctx context.Context) bool {
+	var disk *nodeapi.Disk
+	c.patiently(ctx, func(ctx context.Context) (err error) { disk, err = c.node().Disk(ctx, c.VM); return err })
+	return disk != nil && disk.Socket == c.Files[0].Socket && !slices.ContainsFunc(disk.Trouble, func(t nodeapi.Trouble) bool {
+		return t.Kind == nodeapi.FailedWrites || t.Kind == nodeapi.Unknown
+	})
+}
+
+// patiently repeats a call while the node is down, for as long as a guest would wait.
+func (c *serveFilesCommand) patiently(ctx context.Context, call func(context.Context) error) {
 	ctx, cancel := context.WithTimeout(ctx, c.patience())
 	defer cancel()
-	failure := nodeapi.FileFailure{VM: c.VM, Socket: c.Files[0].Socket, Message: cause.Error()}
 	for again := true; again; {
-		_, err := c.node().FileFailed(ctx, failure)
-		again = errors.Is(err, nodeapi.NodeDown) && retry.Sleep(ctx, redialEvery)
+		again = errors.Is(call(ctx), nodeapi.NodeDown) && retry.Sleep(ctx, redialEvery)
 	}
 }

@@ -75,6 +75,8 @@ type Config struct {
 	OnDrop func(cause error, served bool)
 	// OnRefusal hears of each change that its Pass refuses, concurrently, before the client does.
 	OnRefusal func(cause error)
+	// OnChange hears of each change once it can be read, concurrently. The client hears of it only after that has returned.
+	OnChange func(by Pass)
 	// OnTurn hears how long a change has taken that waited behind others, concurrently.
 	OnTurn func(took time.Duration)
 	// Admit says what a client may do, before its handshake. An error turns it away, and net.ErrClosed does so quietly.
@@ -111,6 +113,9 @@ func New(c Config) *Device {
 	}
 	if c.OnRefusal == nil {
 		c.OnRefusal = func(error) {}
+	}
+	if c.OnChange == nil {
+		c.OnChange = func(Pass) {}
 	}
 	if c.OnTurn == nil {
 		c.OnTurn = func(time.Duration) {}

@@ -157,6 +157,7 @@ func (s *Session) modify(r Request, payload []byte) (err error) {
 		if err := s.pass.MayWrite(); err != nil {
 			return err
 		}
+		defer s.config.OnChange(s.pass)
 	}
 	disk := s.config.Disk
 	switch r.Op {

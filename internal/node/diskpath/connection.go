@@ -62,8 +62,9 @@ func (c *connection) wake() {
 // as a user until that has come back and hung up.
 //
 // The node knows nothing of a killed server's successor until that has connected, and may meanwhile serve the disk without writes
-// that the guest counts on. So a file that is open from the start is given up if the first dial fails.
-func (c *connection) maintain(ctx context.Context, takenOver bool, giveUp func()) {
+// that the guest counts on. So a file that is open from the start needs a check if the first dial fails, which ends ctx in doubt.
+func (c *connection) maintain(ctx context.Context, takenOver bool, check func()) {
+	unsure := false
 	for ctx.Err() == nil {
 		if !c.isOpen() && !c.isCutOff() {
 			c.await(nil)
@@ -71,16 +72,21 @@ func (c *connection) maintain(ctx context.Context, takenOver bool, giveUp func()
 		}
 		client, err := nbd.Dial(ctx, c.uri)
 		if err != nil {
-			if takenOver {
-				giveUp()
-			}
+			unsure = takenOver
 			retry.Sleep(ctx, redialEvery)
 			continue
+		}
+		if unsure {
+			check()
+		}
+		if ctx.Err() != nil {
+			client.Close()
+			return
 		}
 		if takenOver && c.reclaim {
 			client.Claim()
 		}
-		takenOver = false
+		takenOver, unsure = false, false
 		pipeline, _ := nbd.DialPipeline(ctx, c.uri) // without it, the client takes every request
 		c.setPipeline(pipeline)
 		c.set(client)

@@ -21,7 +21,8 @@
 // A connected file has two connections. The relay's pipeline carries small requests in batches, and never waits or repeats.
 // The client carries the others, and whatever the pipeline had not answered when it broke.
 //
-// A write is answered only after the node has answered it, and a sync only after the node's flush. Only a mapping uses the page cache.
+// A write is answered only after the node has answered it, and a sync only after the node's flush.
+// Only mappings, sendfile and splice use the page cache, and the node holds the reply to a write through a socket until that is cleared.
 //
 // Both processes stay in the cgroup of the command that started them. The node counts the server as one writer of each disk, and the
 // server lets one process at a time write through it. A killed program's requests fail at once, and none overtakes its last write.

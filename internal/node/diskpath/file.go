@@ -19,6 +19,7 @@ type file struct {
 	fuse.RawFileSystem
 	node     *connection
 	handles  *handles
+	pages    *pages
 	refused  func(cause error) // hears of a refused write before its caller does
 	size     int64
 	readOnly bool
@@ -46,7 +47,7 @@ func newFile(f File, node *connection, handles *handles, refused func(error)) *f
 	attributes.SetTimes(&now, &now, &now)
 	return &file{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), node: node, handles: handles, refused: refused,
-		size: f.Size, readOnly: f.ReadOnly, attributes: attributes,
+		size: f.Size, readOnly: f.ReadOnly, attributes: attributes, pages: &pages{socket: f.Socket, isOpen: node.isOpen},
 	}
 }
 
@@ -92,8 +93,8 @@ func (f *file) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) 
 	return fuse.OK
 }
 
-// Open returns once the node counts the disk as used. Reads and writes pass the page cache by, since nothing could
-// clear it in time for a write through a socket.
+// Open returns once the node counts the disk as used. Reads and writes pass the page cache by, so that
+// a write through a socket seldom has to wait until that is cleared.
 func (f *file) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	toWrite := in.Flags&syscall.O_ACCMODE != syscall.O_RDONLY
 	if f.readOnly && toWrite {
@@ -132,15 +133,20 @@ func (f *file) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	removed := f.handles.release(in.Fh)
 	if removed {
 		f.node.countOpens(-1)
+		go f.pages.endIfClosed()
 	}
 }
 
-// claim says whether a handle may change the disk.
-func (f *file) claim(handle uint64, thread uint32) fuse.Status {
+// claim says whether a handle may change the disk. Any thread may write a mapped page back, through the handle that was last mapped for writing.
+func (f *file) claim(handle uint64, thread uint32, mapped bool) fuse.Status {
 	if f.handles.wrote(handle) {
 		return fuse.OK
 	}
-	err := f.handles.claim(handle, userOf(thread))
+	caller := nobody
+	if !mapped {
+		caller = userOf(thread)
+	}
+	err := f.handles.claim(handle, caller)
 	if errors.Is(err, os.ErrClosed) { // the request has been abandoned
 		return fuse.EIO
 	} else if err != nil {
@@ -157,7 +163,14 @@ func (f *file) within(off, length uint64) int64 {
 
 func (f *file) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	p := buffer[:f.within(in.Offset, uint64(in.Size))]
-	return fuse.ReadResultData(p), f.node.do(in.Unique, func(c *nbd.Client) error { return c.ReadAt(p, int64(in.Offset)) })
+	return fuse.ReadResultData(p), f.node.do(in.Unique, func(c *nbd.Client) error {
+		if fillsPage(in) {
+			if err := f.pages.cover(); err != nil {
+				return err
+			}
+		}
+		return c.ReadAt(p, int64(in.Offset))
+	})
 }
 
 func (f *file) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
@@ -165,10 +178,8 @@ func (f *file) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, 
 	if len(p) == 0 {
 		return 0, fuse.Status(syscall.ENOSPC)
 	}
-	if in.WriteFlags&fuse.WRITE_CACHE == 0 { // the kernel writes a mapped page through any handle, and would report a failure to any user
-		if status := f.claim(in.Fh, in.Pid); !status.Ok() {
-			return 0, status
-		}
+	if status := f.claim(in.Fh, in.Pid, in.WriteFlags&fuse.WRITE_CACHE != 0); !status.Ok() {
+		return 0, status
 	}
 	write := (*nbd.Client).WriteAt
 	if isDurable(in) {
@@ -193,7 +204,7 @@ func (f *file) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	if mode == in.Mode && uint64(length) < in.Length {
 		return fuse.Status(syscall.ENOSPC)
 	}
-	if status := f.claim(in.Fh, in.Pid); !status.Ok() {
+	if status := f.claim(in.Fh, in.Pid, false); !status.Ok() {
 		return status
 	}
 	return f.node.do(in.Unique, func(c *nbd.Client) error { return c.Zero(int64(in.Offset), length) })

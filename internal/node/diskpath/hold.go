@@ -26,6 +26,7 @@ type mounted struct {
 // inherited returns a server's nth file.
 func inherited(f File, n int) mounted {
 	first := uintptr(3 + 3*n)
+	syscall.CloseOnExec(int(first)) // see pages.drop
 	return mounted{f, os.NewFile(first, "/dev/fuse"), os.NewFile(first+1, "handles"), os.NewFile(first+2, "access")}
 }
 

@@ -47,7 +47,7 @@ type relay struct {
 }
 
 // newRelay takes over the handles of the file's last server. It calls giveUp if they cannot be served.
-func newRelay(ctx context.Context, m mounted, refused func(error), giveUp func()) (*relay, error) {
+func newRelay(ctx context.Context, m mounted, node Node, giveUp func()) (*relay, error) {
 	handles, open, err := loadHandles(m.handles)
 	if err != nil {
 		return nil, err
@@ -56,13 +56,21 @@ func newRelay(ctx context.Context, m mounted, refused func(error), giveUp func()
 	r.node = newConnection(ctx, m.File, r.setPipeline)
 	r.node.countOpens(open)
 	r.node.reclaim = slices.ContainsFunc(handles.rows, handle.holds)
-	root := newFile(m.File, r.node, handles, refused)
+	root := newFile(m.File, r.node, handles, func(cause error) { node.NoteRefusal(ctx, cause) })
+	root.pages.lease = func() (<-chan struct{}, func(), error) { return node.Lease(ctx, m.Socket) }
 	root.inheritAttributes(m.access)
 	r.protocol = fuse.NewProtocolServer(root, &fuse.MountOptions{
 		MaxWrite: maxWrite, MaxBackground: 64, DisableXAttrs: true, ExplicitDataCacheControl: true,
 		ExtraCapabilities: fuse.CAP_ASYNC_DIO | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
 	})
-	go r.node.maintain(ctx, open > 0, giveUp)
+	go r.node.maintain(ctx, open > 0, func() {
+		if !node.Whole(ctx) {
+			giveUp()
+		}
+	})
+	if open > 0 { // the last server's lease has ended with it
+		go root.pages.drop()
+	}
 	go r.releaseKilled(ctx)
 	return r, unix.SetNonblock(r.device, true)
 }
@@ -159,7 +167,7 @@ func (r *relay) pass(request []byte) bool {
 	switch {
 	case r.pipeline == nil || held:
 		return false
-	case header.Opcode == opRead && fits(read.Offset, read.Size):
+	case header.Opcode == opRead && fits(read.Offset, read.Size) && !fillsPage(read):
 		r.pipeline.QueueRead(header.Unique, read.Offset, read.Size)
 	case header.Opcode == opWrite && fits(write.Offset, write.Size) && r.handles.wrote(write.Fh):
 		r.pipeline.QueueWrite(header.Unique, write.Offset, request[unsafe.Sizeof(*write):][:write.Size], isDurable(write))

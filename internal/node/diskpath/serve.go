@@ -76,6 +76,11 @@ type Node interface {
 	Fate(context.Context) Fate
 	// NoteRefusal returns once the node knows that a write is being refused, or cannot be told.
 	NoteRefusal(ctx context.Context, cause error)
+	// Lease returns a channel that closes once the bytes of that socket's disk may be kept no longer, and end, to say that they are gone.
+	// Both are nil if the node grants none. It fails only if the node is away.
+	Lease(ctx context.Context, socket string) (recalled <-chan struct{}, end func(), _ error)
+	// Whole reports whether the node vouches that the disk has every write that it has acknowledged.
+	Whole(context.Context) bool
 }
 
 // Fate says why a disk has no socket.
@@ -96,12 +101,14 @@ func Serve(ctx context.Context, files []File, node Node) error {
 	var connections []*connection
 	var running sync.WaitGroup
 	for n, f := range files {
-		m := inherited(f, n)
-		r, err := newRelay(ctx, m, func(cause error) { node.NoteRefusal(ctx, cause) }, cancel)
+		all = append(all, inherited(f, n))
+	}
+	for _, m := range all {
+		r, err := newRelay(ctx, m, node, cancel)
 		if err != nil {
 			return err
 		}
-		all, connections = append(all, m), append(connections, r.node)
+		connections = append(connections, r.node)
 		running.Go(r.run)
 	}
 	go func() { running.Wait(); cancel() }()

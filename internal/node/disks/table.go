@@ -49,6 +49,7 @@ type Config struct {
 
 // Table has the disks of a host's VMs.
 type Table struct {
+	leases   leases
 	config   Config
 	dir      *datadir.Dir
 	tasks    *tasks.Group

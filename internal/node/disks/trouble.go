@@ -121,6 +121,7 @@ func (t *Table) noteRestart(v *vm) {
 // notingPass tells a disk's ledger of a connection's handshake and of its first write.
 type notingPass struct {
 	device.Pass
+	pid             int
 	arrived, writes func()
 }
 
@@ -136,7 +137,7 @@ func (t *Table) noting(pass device.Pass, v *vm, peer net.Conn, guest process.ID,
 		linked := v.record.Fence != process.Moment{}
 		return disk.IsAwaitedBy(arguments, wait) || linked && disk.IsAwaitedThroughLinksBy(arguments, peer.LocalAddr().String(), wait)
 	}
-	return notingPass{pass, func() {
+	return notingPass{pass, guest.PID, func() {
 		v.ledger.Arrived(guest, waited)
 		t.secure(v.ledger)
 	}, sync.OnceFunc(func() {

@@ -205,10 +205,12 @@ func (t *Table) serve(v *vm, b *boot.Boot) (*vm, error) {
 			connected()
 			return t.admit(ctx, v, slot, peer, b.Meter, away)
 		}
+		socket := t.socket(record, slot)
+		changed := func(by device.Pass) { t.leases.recall(socket, by.(notingPass).pid) }
 		devices = append(devices, device.New(device.Config{
 			Name: nodeapi.ExportName(record.Name, d.Name), Disk: b.Meter.Disk(slots.NewDisk(disk, slot, d.Size)), ReadOnly: record.ReadOnly || record.Kept,
 			Admit: admit, OnRequest: t.config.OnRequest, OnRead: b.Meter.AddRead, OnDrop: dropped, OnRefusal: b.Meter.AddRefusal,
-			OnTurn: b.Meter.AddWait, Budget: t.requests, Log: t.log.With("vm", record.Name),
+			OnChange: changed, OnTurn: b.Meter.AddWait, Budget: t.requests, Log: t.log.With("vm", record.Name),
 		}))
 	}
 	server := v.sockets.serve(devices)

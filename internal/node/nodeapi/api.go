@@ -31,6 +31,7 @@ type Node interface {
 	Attach(context.Context, Attach) (Disk, error)
 	Start(context.Context, Start) (Disk, error)
 	FileFailed(context.Context, FileFailure) (Disk, error)
+	Lease(context.Context, Lease) (Leased, error)
 	Detach(context.Context, Detach) (Detached, error)
 	GivenUp(ctx context.Context, id string) (bool, error)
 	Drain(context.Context, Drain) (Drained, error)

@@ -99,19 +99,35 @@ func (c Client) Dial(ctx context.Context) (net.Conn, error) {
 
 // exchange is one request and its reply, for as long as they take.
 func exchange[Out any](ctx context.Context, c Client, method, name string, in any) (out Out, err error) {
-	if err := CheckSocketPath(Socket(c.Data)); err != nil {
+	response, err := c.send(ctx, method, name, in)
+	if err != nil {
 		return out, err
+	}
+	defer response.Body.Close()
+	err = json.NewDecoder(response.Body).Decode(&out)
+	if text := response.Trailer.Get(failureTrailer); text != "" {
+		return out, parseFailure([]byte(text), response.StatusCode)
+	} else if err != nil {
+		return out, retry.Later(NodeDown.Errorf("the node's reply broke off: %w", err))
+	}
+	return out, nil
+}
+
+// send returns the reply to a request that has succeeded, with its body unread.
+func (c Client) send(ctx context.Context, method, name string, in any) (_ *http.Response, err error) {
+	if err := CheckSocketPath(Socket(c.Data)); err != nil {
+		return nil, err
 	}
 	var body []byte
 	if in != nil {
 		body, err = json.Marshal(in)
 		if err != nil {
-			return out, err
+			return nil, err
 		}
 	}
 	request, err := http.NewRequestWithContext(ctx, method, "http://node/"+cmp.Or(c.Protocol, protocol)+"/"+name, bytes.NewReader(body))
 	if err != nil {
-		return out, err
+		return nil, err
 	}
 	if in != nil { // a stopped node must not find a command in its socket, and carry it out long after we have given up
 		request.Header.Set("Expect", "100-continue")
@@ -122,22 +138,16 @@ func exchange[Out any](ctx context.Context, c Client, method, name string, in an
 	}
 	response, err := transport.RoundTrip(request)
 	if errors.Is(err, fs.ErrPermission) {
-		return out, fmt.Errorf("only root, the node's user and its --control-group may control it: %w", err)
+		return nil, fmt.Errorf("only root, the node's user and its --control-group may control it: %w", err)
 	} else if err != nil {
-		return out, retry.Later(NodeDown.Errorf("no node answers for the data folder %s: %w", c.Data, err))
+		return nil, retry.Later(NodeDown.Errorf("no node answers for the data folder %s: %w", c.Data, err))
+	}
+	if response.StatusCode == http.StatusOK {
+		return response, nil
 	}
 	defer response.Body.Close()
-	if response.StatusCode == http.StatusOK {
-		err := json.NewDecoder(response.Body).Decode(&out)
-		if text := response.Trailer.Get(failureTrailer); text != "" {
-			return out, parseFailure([]byte(text), response.StatusCode)
-		} else if err != nil {
-			return out, retry.Later(NodeDown.Errorf("the node's reply broke off: %w", err))
-		}
-		return out, nil
-	}
 	text, _ := io.ReadAll(io.LimitReader(response.Body, maxRequest))
-	return out, parseFailure(text, response.StatusCode)
+	return nil, parseFailure(text, response.StatusCode)
 }
 
 func parseFailure(text []byte, status int) error {

@@ -56,6 +56,7 @@ func handler(n Node) http.Handler {
 	mux.Handle("POST /"+protocol+"/"+attachToCommit, attach)
 	handle("POST", "start", command(n.Start))
 	handle("POST", "file-failed", command(n.FileFailed))
+	mux.Handle("POST /"+protocol+"/lease", serveLease(n))
 	handle("POST", "detach", command(func(ctx context.Context, d detachRequest) (Detached, error) {
 		if d.ID != nil {
 			d.Detach.ID = *d.ID
@@ -112,20 +113,27 @@ func query[Out any](call func(context.Context) (Out, error)) http.HandlerFunc {
 
 func command[In, Out any](call func(context.Context, In) (Out, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		// Whatever is in doubt is refused: the node must not ignore an option such as "keep", nor pick one of two.
-		// Reading the body to its end also lets the server notice a caller's departure.
-		var in *In
-		err := strict.UnmarshalRead(http.MaxBytesReader(w, r.Body, maxRequest), &in, strict.RejectUnknownMembers(true))
-		if err == nil && in == nil {
-			err = errors.New("it is null, not an object")
-		}
+		in, err := decode[In](w, r)
 		if err != nil {
-			reply(w, nil, BadRequest.Errorf("the node does not understand the request: %w", err))
+			reply(w, nil, err)
 			return
 		}
 		out, err := call(r.Context(), *in)
 		reply(w, out, err)
 	}
+}
+
+// decode refuses whatever is in doubt: the node must not ignore an option such as "keep", nor pick one of two.
+// Reading the body to its end also lets the server notice a caller's departure.
+func decode[In any](w http.ResponseWriter, r *http.Request) (in *In, _ error) {
+	err := strict.UnmarshalRead(http.MaxBytesReader(w, r.Body, maxRequest), &in, strict.RejectUnknownMembers(true))
+	if err == nil && in == nil {
+		err = errors.New("it is null, not an object")
+	}
+	if err != nil {
+		return nil, BadRequest.Errorf("the node does not understand the request: %w", err)
+	}
+	return in, nil
 }
 
 func reply(w http.ResponseWriter, out any, err error) {

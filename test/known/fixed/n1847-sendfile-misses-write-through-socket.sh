@@ -5,7 +5,7 @@
 ip link set lo up || exit 2
 PORT=7400
 # shellcheck source=test/known/farm.bash
-. "$(dirname "$0")/farm.bash"
+. "$(dirname "$0")/../farm.bash"
 farm "$A"; origin A; pub rc1
 node 1
 trap '{ "$SB" detach vm --data n1 --force; cleanup; } >/dev/null 2>&1' EXIT

@@ -5,7 +5,7 @@
 ip link set lo up || exit 2
 PORT=7400
 # shellcheck source=test/known/farm.bash
-. "$(dirname "$0")/farm.bash"
+. "$(dirname "$0")/../farm.bash"
 farm "$A"; origin A; pub rc1; node 1
 target=$("$SB" attach rc1 --vm vm --data n1 --file disk.raw --json | jq -er .uri) || broken attach
 [ "$CONTROL" = 0 ] || target=disk.raw
