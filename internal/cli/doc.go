@@ -6,6 +6,7 @@
 //
 //   - run got HUP, INT, QUIT or TERM, or was killed. It passes those four signals, USR1 and USR2 to the command once.
 //     If HUP is ignored, as under nohup, the command gets its own process group, so that a HUP to the group of run cannot end its guest.
+//     That group gets the terminal if it asks on it, and a signal from the terminal then fails the job.
 //   - The command exited with 0, and 2 s later a process that it left behind still uses the disk. run then names that process and exits 1.
 //     A guest that libvirt started counts too. Other processes do not count if they are older than
 //     the job or may only read. If nothing has read or written the disk, any newer process that has it among its arguments counts.

@@ -51,6 +51,9 @@ type diskUsers struct {
 // await gives those that use the disk time to go, and those that are starting time to reach it. It returns the ones that stay.
 // A job that has used its disk and leaves nothing behind pays for one call to the node.
 func (u *diskUsers) await(ctx context.Context, descendants func() []process.ID) []leftover {
+	if !u.sharesPIDs() {
+		u.awaitNode(ctx)
+	}
 	deadline := time.Now().Add(leftoverTimeout)
 	for quiet := 0; ; quiet++ {
 		remaining := descendants()
@@ -76,6 +79,15 @@ func (u *diskUsers) await(ctx context.Context, descendants func() []process.ID) 
 			return []leftover{{remaining[0].PID, remaining[0].Name()}}
 		}
 		return users
+	}
+}
+
+// awaitNode waits out a restart, for a job in a container: only the node can see its guests outside.
+func (u *diskUsers) awaitNode(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, nodeapi.Timeout)
+	defer cancel()
+	for again := true; again; {
+		again = u.look(ctx) && !u.fresh && retry.Sleep(ctx, redialEvery)
 	}
 }
 

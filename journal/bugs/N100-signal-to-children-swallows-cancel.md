@@ -20,7 +20,12 @@ The `cat` no longer decides [alone](N330-term-by-program-never-reaches-job.md). 
 `run`, so the keeper is not `run`'s child. It holds a signal back only if it has had the same one itself, after the command
 started and within the last second. Every doubt ends in a second copy.
 
-What is left is a sender who picks out the keeper, the `cat` and `run` within a second, and leaves out the command.
+What is left is a sender who picks out the keeper, the `cat` and `run` within a second, and leaves out the command. The keeper now looks at the
+command's handlers once a second, and passes on a signal that it has never caught, blocked or ignored, since a first copy would have ended it.
+`test/known/fixed/n100-*.sh` fails without that.
+
+For a command that catches the signal, it stays open. The kernel gives a process the same `siginfo` for a signal to its group as for its own, and keeps no trace
+of one that was handled. So passing it on would give every such command two copies of a Ctrl-C. `test/known/n100-*.sh` shows it.
 
 ## Test
 

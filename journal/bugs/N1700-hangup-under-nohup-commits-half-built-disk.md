@@ -23,7 +23,7 @@ its group got to that whole group.
 
 ## Cost
 
-Ctrl-Z does not stop such a job. If its input is a terminal, it runs in a new session, with no `/dev/tty`.
+Ctrl-Z does not stop such a job, unless it [has asked on the terminal](N1804-job-under-nohup-loses-its-terminal.md).
 
 ## Tried or weighed, and dropped
 

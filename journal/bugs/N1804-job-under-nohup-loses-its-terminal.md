@@ -15,22 +15,25 @@ The fix of [N1700](N1700-hangup-under-nohup-commits-half-built-disk.md) takes th
 
 ## Fix
 
-None: it is open. Only the foreground group may read the terminal, and that group gets the HUP on which QEMU exits 0. The designs below
-were weighed, and none was built.
+An idle process leads the command's group, so `run` sees the kernel stop that group. It then lends it the terminal for the rest of the job. If `run` is in the
+background, it stops, so that the shell shows it and `fg` goes on. If no shell is left to do that, it ends the job.
+
+The danger was that Ctrl-C would then miss `run`, and QEMU exits 0 on it. The idle process has such signals blocked, so they stay pending there. `run` fails the
+job for them, and sends them on to its own group.
 
 ## Test
 
-`test/known/n1804-*.sh` is expected to fail.
+`test/known/fixed/n1804-*.sh`, which fails without the fix.
 
 ## Cost
 
-Such a job needs its credentials before it starts.
+A job under `nohup` that has a terminal has one more process. Once it has asked, a hang-up fails it, and the calling script cannot read the terminal until it ends.
 
-## Tried or weighed, and dropped
+## Weighed and dropped
 
 | Design | Why not |
 |---|---|
-| Hand the terminal over when the command stops for it | Ctrl-C would then miss `run`. QEMU exits 0 on it, and the half-built disk would be published |
+| Take the terminal back after a moment | A program that reads a password byte by byte would be stopped in the middle |
 | Leave a job that starts in the foreground in its group, and fail it on a HUP | A lost connection would fail the jobs of `nohup ./build.sh`, which is what `nohup` is for |
 | Always start a new session, so that the question fails at once | `sudo` would lose a ticket that it holds for that terminal |
 | Block HUP in the command | Any program between it and QEMU may clear the mask |

@@ -12,11 +12,10 @@ A program kept a file open. After a flushed write through the socket, `pread` ga
 
 `sendfile` and `splice` use the page cache, although the server asks for direct I/O.
 
-## Why it is open
+## Fix
 
-As with a mapping (X172), the kernel asks the server nothing once it has the page. The node would have to hold each write's reply until every file's server
-had dropped those pages, so a stopped server would stop the socket's guest. That was weighed and not built.
+That of [X172](X172-open-file-misses-write.md), which also has the cost and the limit.
 
 ## Test
 
-`test/known/n1847-*.sh`, which is expected to fail.
+`test/known/fixed/n1847-*.sh`, which fails without the fix.

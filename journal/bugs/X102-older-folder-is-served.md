@@ -32,3 +32,9 @@ One page of shared memory for each VM, a file and a mapping at each attach, and 
 
 A second receipt outside the folder was [dropped before](N806-clean-remount-refuses-whole-disk.md) for its system call on every
 write. A mapped page needs none.
+
+## Still open
+
+If the node has lost `/dev/shm` and its data folder goes back, it starts from the very files that it would have if it had not run since the copy. A guest that
+reconnects says nothing of its writes, so no rule can refuse the one disk and serve the other. `test/known/x102-*.sh` shows it. If only the disk's own folder goes back,
+a copy of the watermark elsewhere in the data folder could tell. That was not built.

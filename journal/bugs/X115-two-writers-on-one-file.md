@@ -20,11 +20,19 @@ disk's lasting trouble, and `run --commit` refuses. A refused open is no trouble
 
 A second writer's open waits a second before it fails, since the kernel reports a close late.
 
-Stores to a mapping are not judged. The kernel writes such a page through any handle, and reports a failure to whoever uses the file next,
-so a refusal would fail the rightful writer. A program that only ever stores to a mapping is thus refused at its open, but keeps nobody out.
+Stores to a mapping are judged when the kernel writes them back, which it does through the handle that was last mapped for writing. At first they were
+not, since the kernel may report the refusal to the rightful writer too. But that is an error, where the other way is a mixed disk. It has a cost: if a second program maps
+the file through a writable descriptor, even only to read, the first's stores count as the second's.
+
+## Still open
+
+Two programs that both map the file before any store is written back share its pages, and so count as one writer. The kernel tells the server neither of a
+mapping nor of who has stored, so the server sees the same requests as when one of them only reads. Refusing every second open for writing would close that, but
+0.5.0 lets programs hold such descriptors side by side. `test/known/x115-*.sh` shows it.
 
 ## Test
 
-`test/known/fixed/x115-two-writers-on-one-file.sh`, `TestAFileHasOneWriterAlsoUnderItsNextServer` and `TestAWriteThatAFileRefusesIsTheJobsTrouble`.
+`test/known/fixed/x115-two-writers-on-one-file.sh` and `x115-stores-to-a-mapping-are-judged.sh`, which fails without its fix,
+ `TestAFileHasOneWriterAlsoUnderItsNextServer` and `TestAWriteThatAFileRefusesIsTheJobsTrouble`.
 
 The same ID covers [a saved libvirt domain](X115-saved-domain-loses-its-disk.md).

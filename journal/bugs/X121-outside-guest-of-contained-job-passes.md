@@ -17,6 +17,10 @@ guest.
 
 The node sees them all, and applies the same rule for it: a disk's `guests` may write, and are no older than the job.
 
+Two cases were left. A file's server from before the job counted as an onlooker, and now counts whatever its age. And a node that was restarting
+could name no guest, so such a job now waits for it. After an outage of over 15 s it still passes, unless it commits.
+`x121-contained-job-misses-more-guests.sh` fails without these.
+
 ## Test
 
 `test/known/fixed/x121-*.sh`. Its guest used to be a shell that was forked before the job, which by that rule is an onlooker unless
@@ -24,4 +28,4 @@ both fell in one tick. It now starts later, as libvirt's does.
 
 ## Cost
 
-None.
+While the node is down, a job in a container takes 15 s longer to end.

@@ -18,12 +18,14 @@ A FUSE connection ends with its last descriptor, and the kernel lets no process 
 and starts another. The open handles are in a memfd, so the writer stays the writer. The server goes on if the holder is killed. ext4 on a loop device
 took 300 MiB over eight kills, and its files compared equal. The cost is one more process for each VM with files, with 28 MB resident, shared pages included.
 
-The file is still lost, though not the disk's writes, in three cases:
+The file is still lost, though not the disk's writes, in two cases:
 
-- Both processes are killed. Some process must hold the connection.
+- Both processes are killed. The kernel ends a connection with its last descriptor, and a third holder could be killed too.
 - Linux is older than 6.9, and cannot resend.
-- The file is open, and the new server cannot reach the node. The node would then know of no guest, and could serve a disk that a crash of its file
-  system has cut short. Failing the guest is safe. If systemd holds the socket, the new server waits there, and the disk gets the trouble `cut_off`.
+
+A new server that could not reach the node at first gave an open file up, since the node then knows of no guest, and could serve a disk that has been cut short.
+It now waits, and gives up only if the disk has the trouble `failed_writes` or `unknown`, which [the watermark](X102-older-folder-is-served.md) makes sure of.
+The disk still gets the trouble `cut_off`.
 
 The node counts the disk as unused until the new server has connected.
 
@@ -32,4 +34,4 @@ or a dead program's write could land on a later one.
 
 ## Test
 
-Both `test/known/fixed/x133-*.sh`, `TestAGuestOutlivesItsFilesServer` and `TestNoRequestOvertakesAKilledProcesssWrite`.
+The three `test/known/fixed/x133-*.sh`, which fail without the fixes, `TestAGuestOutlivesItsFilesServer` and `TestNoRequestOvertakesAKilledProcesssWrite`.

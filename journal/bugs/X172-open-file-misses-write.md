@@ -19,9 +19,27 @@ Every handle has `FOPEN_DIRECT_IO`. Clearing the cache in its place would make e
 It costs read-ahead: 20,000 reads of 4 KiB in order took 0.77 s in place of 0.12 s, in one run on a busy machine. Guests with `O_DIRECT` already
 ran this way. Before Linux 6.6, a shared `mmap` of such a handle fails with ENODEV.
 
-**A mapping still misses such a write.** The kernel tells the server of no `mmap`, and asks nothing once a page is loaded. Refusing shared mappings
-would break working programs, and leave private ones as they are. Clearing pages on a timer would only shorten the time. Neither was built.
+## Mappings, `sendfile` and `splice`
+
+These use the page cache all the same, and the kernel asks nothing once it has a page. The server now takes a lease from the node before it
+fills one. Another process's change recalls the lease, and gets its reply only once the server has had all pages dropped. A lease also ends
+with the node, and a new server drops the pages at its start.
+
+A disk without a lease pays one atomic load for each write. With one, a write through a socket costs the start of a process, and the reader must
+load its pages again.
+
+| Weighed and dropped | Why not |
+|---|---|
+| FUSE's own notice, for the written range | It waits unkillably for pages that are being read, and its thread keeps the connection open. A kill of the server just then would hang the file for ever |
+| Waiting for the server without limit | A stopped server would stop the socket's guest |
+| Failing the write when the wait is over | An onlooker's mapping would give the guest an error |
+
+## Still open
+
+The node waits 5 s. If the server is stopped, or a page's read takes longer, the write returns, and the pages stay old until the server goes on. They are
+also old for a moment as the server or the node restarts. Only the server can have them dropped, so while it does not run, the write must wait, fail or be missed.
 
 ## Test
 
-`test/known/fixed/x172-open-file-misses-write-through-socket.sh` and `TestEveryWayToSyncReachesTheNode`. `test/known/x172-mapping-misses-write-through-socket.sh` shows the rest.
+The three `test/known/fixed/x172-*.sh`, which fail without the fixes, `TestEveryWayToSyncReachesTheNode` and `TestAChangeWaitsForOthersLeasesButNotForEver`.
+`test/known/x172-*.sh` shows the rest.

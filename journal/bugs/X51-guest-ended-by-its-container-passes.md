@@ -25,3 +25,5 @@ None. The node sees a connection that closed without a farewell, but so it does 
 The node could ask, as a connection breaks, whether the first process of the client's PID namespace is exiting. But it sees the
 break only some time after the kill. A sound container that kills its guest, waits for it and exits would then fail whenever the
 node was slow. The guest's exit status says only KILL, and not who sent it.
+
+@X51@

@@ -48,6 +48,7 @@ func inherited(argument int) *os.File {
 type startOrder struct {
 	Path      string
 	Args, Env []string
+	Group     int // of the shelter, or 0
 }
 
 type supervisorOrder struct {

@@ -34,8 +34,8 @@ var idleLoops = map[string]struct {
 
 // startIdler starts a process of another program that does nothing, with our signals blocked, or returns nil.
 // It prefers cat, since a host's security tools may object to a program that has no file.
-func startIdler() *exec.Cmd {
-	if idler := startBlocked(catPath); idler != nil {
+func startIdler(leadsGroup bool) *exec.Cmd {
+	if idler := startBlocked(catPath, leadsGroup); idler != nil {
 		return idler
 	}
 	program, err := idleProgram()
@@ -43,14 +43,15 @@ func startIdler() *exec.Cmd {
 		return nil
 	}
 	defer program.Close()
-	return startBlocked("/proc/self/fd/3", program)
+	return startBlocked("/proc/self/fd/3", leadsGroup, program)
 }
 
-func startBlocked(path string, files ...*os.File) *exec.Cmd {
-	idler := &exec.Cmd{Path: path, Args: []string{"cat"}, Dir: "/", Env: []string{}, ExtraFiles: files, SysProcAttr: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}}
+func startBlocked(path string, leadsGroup bool, files ...*os.File) *exec.Cmd {
+	idler := &exec.Cmd{Path: path, Args: []string{"cat"}, Dir: "/", Env: []string{}, ExtraFiles: files}
+	idler.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: leadsGroup}
 	_, err := idler.StdinPipe()
 	if err == nil {
-		whileBlocked(func() { err = idler.Start() }) // a child inherits its thread's mask
+		whileBlocked(setOf(passedOn...), func() { err = idler.Start() }) // a child inherits its thread's mask
 	}
 	if err != nil {
 		return nil

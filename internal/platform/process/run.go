@@ -29,24 +29,36 @@ func Run(ctx context.Context, cmd *exec.Cmd, hooks Hooks) (code int, err error) 
 	defer signal.Stop(signals)
 	witness, look := newWitness(), time.Tick(orderDelay)
 	defer witness.dismiss()
+	shelter := newShelter()
+	defer shelter.end()
 	if ctx.Err() != nil {
 		return 0, context.Cause(ctx)
 	}
-	job, err := startSupervisor(cmd, hooks)
+	job, err := startSupervisor(cmd, shelter.group(), hooks)
 	if err != nil {
 		return 0, err
 	}
-	var received signalSet
-	for {
+	var received, echoes signalSet // the second has those that the command has had from the terminal, and that we have yet to get
+	hearTerminal := func() {
+		news := shelter.news() &^ received
+		received, echoes = received|news, echoes|news
+		signalOwnGroup(news)
+	}
+	for due := shelter.due(); ; {
 		select {
 		case first := <-signals:
 			time.Sleep(signalSpread)
 			batch := setOf(first.(syscall.Signal)) | collect(signals)
 			received |= batch
-			job.send(supervisorOrder{Signals: batch, WitnessMissed: witness.missed(batch)})
+			job.send(supervisorOrder{Signals: batch &^ echoes, WitnessMissed: witness.missed(batch)})
+			echoes &^= batch
+		case <-due:
+			hearTerminal()
+			shelter.follow()
 		case <-look:
 			witness.look()
 		case end := <-job.ended:
+			hearTerminal()
 			return failIfStopped(end.code, received|collect(signals)|end.signals), end.err
 		}
 	}

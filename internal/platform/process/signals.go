@@ -78,7 +78,7 @@ func UntilStopped(parent context.Context) (_ context.Context, stop func()) {
 // collect empties the channel, once the signals that have been sent to this process have reached it.
 func collect(signals <-chan os.Signal) (set signalSet) {
 	// A thread that unblocks a signal takes it at once, where the one that the kernel chose may be waiting for a processor.
-	whileBlocked(func() {})
+	whileBlocked(setOf(passedOn...), func() {})
 	signal.Stop(catch()) // waits for those that are between the handler and the channels
 	for range len(signals) {
 		set |= setOf((<-signals).(syscall.Signal))
@@ -86,10 +86,10 @@ func collect(signals <-chan os.Signal) (set signalSet) {
 	return set
 }
 
-// whileBlocked calls do on a thread that has our signals blocked meanwhile.
-func whileBlocked(do func()) {
+// whileBlocked calls do on a thread that has some signals blocked meanwhile.
+func whileBlocked(signals signalSet, do func()) {
 	var blocked, before unix.Sigset_t
-	blocked.Val[0] = uint64(setOf(passedOn...))
+	blocked.Val[0] = uint64(signals)
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	err := unix.PthreadSigmask(unix.SIG_BLOCK, &blocked, &before)

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"cmp"
 	"encoding/gob"
 	"errors"
 	"fmt"
@@ -29,17 +30,21 @@ const (
 // less harm than none.
 type supervisor struct {
 	command    int // its PID, until it has been reaped
+	shelter    int // its process group under nohup, or 0
 	code       int
 	mayEnd     bool                 // Run has ordered the end of the leftovers
 	orders     chan supervisorOrder // closed once Run's process has gone
 	childEnded chan os.Signal
 	signals    chan os.Signal
 	got        lateSignals // since the command started
+	looks      <-chan time.Time
+	handled    *signalSet // those that the command has been seen to catch, block or ignore; nil until the first look
 }
 
 // supervise must run on the main thread, whose end makes the kernel kill the command.
 func supervise(line, gate *os.File) {
 	sv := &supervisor{orders: make(chan supervisorOrder), childEnded: make(chan os.Signal, 1), signals: catch(), got: lateSignals{}}
+	sv.looks = time.Tick(orderDelay)
 	signal.Notify(sv.childEnded, syscall.SIGCHLD)
 	unix.CloseOnExec(int(line.Fd()))
 	orders, reports := gob.NewDecoder(line), gob.NewEncoder(line) // a report fails only if Run has gone, which the orders show
@@ -74,10 +79,11 @@ func supervise(line, gate *os.File) {
 }
 
 // commandAttributes leave the command in Run's process group, where the terminal and the caller expect it. Under nohup it gets a group
-// of its own: QEMU catches a HUP that it should ignore, and exits with 0. Only in another session can such a group still use a terminal.
-func commandAttributes() *syscall.SysProcAttr {
-	sheltered, onTerminal := signal.Ignored(syscall.SIGHUP), term.IsTerminal(syscall.Stdin)
-	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: sheltered && !onTerminal, Setsid: sheltered && onTerminal}
+// of its own: QEMU catches a HUP that it should ignore, and exits with 0. Without a shelter, such a group can use a terminal
+// only from another session.
+func commandAttributes(shelter int) *syscall.SysProcAttr {
+	sheltered, onTerminal := signal.Ignored(syscall.SIGHUP), shelter == 0 && term.IsTerminal(syscall.Stdin)
+	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: sheltered && !onTerminal, Pgid: shelter, Setsid: sheltered && onTerminal}
 }
 
 func (sv *supervisor) start(orders *gob.Decoder, gate *os.File) (err error) {
@@ -89,7 +95,10 @@ func (sv *supervisor) start(orders *gob.Decoder, gate *os.File) (err error) {
 	if s := collect(sv.signals).firstStop(); s != 0 {
 		return fmt.Errorf("the job got %s before its command started", unix.SignalName(s))
 	}
-	sv.command, err = spawn(order.Path, order.Args, order.Env, commandAttributes())
+	sv.command, err = spawn(order.Path, order.Args, order.Env, commandAttributes(order.Group))
+	if signal.Ignored(syscall.SIGHUP) {
+		sv.shelter = cmp.Or(order.Group, sv.command)
+	}
 	collect(sv.signals) // these may have come before the command existed, so Run's orders must pass them on
 	return err
 }
@@ -99,6 +108,8 @@ func (sv *supervisor) serve(deadline <-chan time.Time, busy func() bool) bool {
 	for busy() {
 		select {
 		case <-sv.childEnded:
+		case <-sv.looks:
+			sv.lookAtHandlers()
 		case <-deadline:
 			return true
 		case s := <-sv.signals:
@@ -125,15 +136,32 @@ func (sv *supervisor) claim(signals signalSet) signalSet {
 	return sv.got.take(signals)
 }
 
+func (sv *supervisor) lookAtHandlers() {
+	handled, err := signalsOf(sv.command, "SigCgt:", "SigBlk:", "SigIgn:")
+	if err != nil || !procIsOurs() {
+		handled = setOf(passedOn...)
+	}
+	sv.handled = new(handled | *cmp.Or(sv.handled, new(signalSet)))
+}
+
+// mayHaveHandled is false for a signal that would have ended the command, so that a second copy cannot matter.
+func (sv *supervisor) mayHaveHandled(s syscall.Signal) bool {
+	if sv.handled == nil {
+		return true
+	}
+	sv.lookAtHandlers()
+	return sv.handled.has(s)
+}
+
 func (sv *supervisor) pass(s syscall.Signal, groupGot bool) {
 	if sv.command == 0 {
 		return
 	}
 	target := sv.command
 	switch group, _ := unix.Getpgid(sv.command); {
-	case groupGot && group == unix.Getpgrp():
+	case groupGot && group == unix.Getpgrp() && sv.mayHaveHandled(s):
 		return
-	case groupGot && group == sv.command && signal.Ignored(syscall.SIGHUP): // all of these would be in our group, but for nohup
+	case groupGot && sv.shelter != 0 && group == sv.shelter: // all of these would be in our group, but for nohup
 		target = -group
 	}
 	err := unix.Kill(target, s)

@@ -31,7 +31,7 @@ type ending struct {
 }
 
 // startSupervisor starts a supervisor with cmd's files, folder and environment, and has it start the command.
-func startSupervisor(cmd *exec.Cmd, hooks Hooks) (*supervisorClient, error) {
+func startSupervisor(cmd *exec.Cmd, group int, hooks Hooks) (*supervisorClient, error) {
 	if cmd.Err != nil {
 		return nil, cmd.Err
 	}
@@ -57,7 +57,7 @@ func startSupervisor(cmd *exec.Cmd, hooks Hooks) (*supervisorClient, error) {
 		return nil, retry.Later(errors.Join(err, line.Close()))
 	}
 	c := &supervisorClient{orders: gob.NewEncoder(line), ended: make(chan ending, 1)}
-	_ = c.orders.Encode(startOrder{cmd.Path, cmd.Args, cmd.Environ()}) // if the supervisor has died, await finds out
+	_ = c.orders.Encode(startOrder{cmd.Path, cmd.Args, cmd.Environ(), group}) // if the supervisor has died, await finds out
 	go func() { c.ended <- c.await(guard, line, hooks) }()
 	return c, nil
 }

@@ -16,7 +16,7 @@ type witness struct {
 	got   lateSignals
 }
 
-func newWitness() *witness { return &witness{idler: startIdler(), got: lateSignals{}} }
+func newWitness() *witness { return &witness{idler: startIdler(false), got: lateSignals{}} }
 
 // missed returns those of the signals that the witness has not just had. Without an idler it returns none, and the supervisor decides alone.
 func (w *witness) missed(signals signalSet) signalSet {
@@ -29,28 +29,42 @@ func (w *witness) missed(signals signalSet) signalSet {
 
 // look notes when the pending signals came, so it must be called every orderDelay. They cannot be cleared, so it replaces the idler.
 func (w *witness) look() {
-	if w.idler != nil && w.pending() == 0 && Of(w.idler.Process.Pid).Alive() {
+	if w.idler != nil && pendingOf(w.idler) == 0 && Of(w.idler.Process.Pid).Alive() {
 		return
 	}
-	next := startIdler() // first, so that no signal falls between the two
-	w.got.note(w.pending())
+	next := startIdler(false) // first, so that no signal falls between the two
+	w.got.note(pendingOf(w.idler))
 	w.dismiss()
 	w.idler = next
 }
 
-func (w *witness) pending() (set signalSet) {
-	if w.idler == nil {
+func (w *witness) dismiss() { dismiss(w.idler) }
+
+func pendingOf(idler *exec.Cmd) signalSet {
+	if idler == nil {
 		return 0
 	}
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", w.idler.Process.Pid)) // in doubt, it has had none
-	_, field, _ := strings.Cut(string(status), "ShdPnd:")
-	_, _ = fmt.Sscanf(field, "%x", &set)
-	return set & setOf(passedOn...)
+	pending, _ := signalsOf(idler.Process.Pid, "ShdPnd:") // in doubt, it has had none
+	return pending & setOf(passedOn...)
 }
 
-func (w *witness) dismiss() {
-	if w.idler != nil {
-		_ = w.idler.Process.Kill() // it may have ended
-		_ = w.idler.Wait()
+// signalsOf joins some sets from a process's status.
+func signalsOf(pid int, fields ...string) (all signalSet, _ error) {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid)) // it then has no field
+	for _, field := range fields {
+		var set signalSet
+		_, value, _ := strings.Cut(string(status), field)
+		if _, err := fmt.Sscanf(value, "%x", &set); err != nil {
+			return 0, err
+		}
+		all |= set
+	}
+	return all, nil
+}
+
+func dismiss(idler *exec.Cmd) {
+	if idler != nil {
+		_ = idler.Process.Kill() // it may have ended
+		_ = idler.Wait()
 	}
 }

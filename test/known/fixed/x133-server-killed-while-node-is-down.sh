@@ -8,8 +8,8 @@ PORT=7400
 farm $A; origin A; pub rc1; node 1
 . "$SRC/test/known/file.bash"
 replaced() { local now; now=$(server) && [ "$now" != "$1" ]; }
-# The new server has tried the node by the time that a read has waited for a second.
-kill_server() { local old; old=$(server); kill -9 "$old"; await 30 replaced "$old" || wrong "the file has no server"; timeout -s KILL 1 head -c 1 <&4; }
+# The new server has tried the node by the time that it lets a killed reader go.
+kill_server() { local old; old=$(server); kill -9 "$old"; await 30 replaced "$old" || wrong "the file has no server"; timeout --foreground -s KILL 1 head -c 1 <&4; }
 exec 3<>fs.raw 4<fs.raw; echo -n first >&3
 stop 1; cp -a n1/vms/vm copy; kill_server; node 1 3>&- 4>&-
 [ "$(head -c 5 <&4)" = first ] || wrong "the file is lost"
