@@ -26,4 +26,5 @@ The node could ask, as a connection breaks, whether the first process of the cli
 break only some time after the kill. A sound container that kills its guest, waits for it and exits would then fail whenever the
 node was slow. The guest's exit status says only KILL, and not who sent it.
 
-@X51@
+A prototype of that rule, a server that looked the moment a connection broke, blamed all of 40 broken jobs. But it also blamed 27 of 40 sound
+ones, and 38 if it was 5 ms late. So it was dropped.
