@@ -92,6 +92,7 @@ func (m model) attach(actor int, a nodeapi.Attach, hostTTL time.Duration) (model
 	if fresh || takesOver {
 		if d.unclaimed() {
 			d = m.keepAgain().disk
+			d.lengthenTTL(m.disk.modelTTL)
 		}
 		m.found = d
 		if d.phase == kept {
@@ -189,6 +190,9 @@ func (m model) jobEnds(actor int, outcome nodeapi.Outcome) model {
 		return m
 	case outcome == nodeapi.JobNotStarted && m.found.phase != absent, m.found.phase == attached && !d.wrote && !keptForFailure:
 		m.disk = m.found
+		if outcome != nodeapi.JobNotStarted {
+			m.disk.lengthenTTL(modelTTL{d.ttl, m.found.ttlChosen, m.found.ttlSet})
+		}
 		m.disk.untouched, m.disk.used = d.untouched, d.used
 		m.disk.content, m.disk.client = d.content, d.client && m.found.phase == attached
 		return m

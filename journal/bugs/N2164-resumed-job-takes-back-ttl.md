@@ -19,7 +19,8 @@ Both steps keep the longer of the two times.
 
 ## Test
 
-`test/known/fixed/n2164-*.sh`, which fails without the fix.
+`test/known/fixed/n2164-*.sh`, which fails without the fix. The model in `TestADisksLifeFollowsTheModel` had the old rule,
+and now has the new one.
 
 ## Cost
 
