@@ -45,7 +45,7 @@ func serveLease(n Node) http.HandlerFunc {
 // Lease implements Node.
 func (c Client) Lease(ctx context.Context, l Lease) (Leased, error) {
 	ctx, end := context.WithCancel(ctx)
-	response, err := c.send(ctx, http.MethodPost, "lease", l)
+	response, err := c.send(ctx, http.MethodPost, "lease", l) //nolint:bodyclose // closed when the lease ends
 	if err != nil {
 		end()
 		return Leased{}, err
