@@ -7,7 +7,7 @@ PORT=27940
 farm $A; origin A; pub rc1; pub rc2 --tag latest; await 30 "$SB" backup --store sA --out backup || broken backup; stop A
 farm $A $B; origin A; origin B; await 30 "$SB" tag rc1 latest || broken tag; stop A B; rm -r sA; mv backup sA
 if [ "$CONTROL" = 1 ]; then origin A; else origin A --peers none; fi
-node 1 --origins $A; "$SB" attach latest --data n1 --vm vm --confirmed >said 2>&1
+node 1 --origins $A; "$SB" attach latest --data n1 --vm vm >said 2>&1
 grep -q 'stands on rc2' said && wrong "the tag was rolled back to rc1, and: $(cat said)"
 origin B
 await 30 "$SB" export latest out.raw --origins $A && cmp -s rc1.raw out.raw || wrong "it has not caught up from its peer"
