@@ -229,14 +229,35 @@ func TestTheLastOfThreeMakesChangesOnceOneIsForgottenByForce(t *testing.T) {
 	t.Parallel()
 	r, ctx := newFarm(t, 2, 1), t.Context()
 	r.publishTagged("rc1", numbered(1), "latest")
+	must.Pass(t, r.origins[0].farm.Rewrite(ctx)) // The other two are a majority, so the move may have yet to reach this disk.
 	r.stop()
 	r.origins[0].start()
 	operator := r.client(keys.Publisher, r.origins[0])
 	must.Get(operator.Forget(ctx, r.origins[1].addr, true))
+	r.wantTag("latest", "rc1")
 	_, _, err := uploadTagged(ctx, operator, 0, "rc2", numbered(2), "latest")
 	must.Pass(t, err)
 	r.start()
 	r.wantTag("latest", "rc2")
+}
+
+func TestAChangeThatOnlyForgottenMembersHadIsKeptAndStopsTheFarmWhenTheyReturn(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	r, ctx := newFarm(t, 2, 1), t.Context()
+	last, other := r.origins[0], r.origins[1]
+	r.publish("good", numbered(1))
+	r.publishTagged("bad", numbered(2), "latest")
+	must.Pass(t, last.farm.Rewrite(ctx))
+	lagging := last.backup()
+	must.Pass(t, r.tagLatest("good", 0), other.farm.Rewrite(ctx))
+	r.stop()
+	last.startOn(lagging)
+	must.Get(r.client(keys.Publisher, last).Forget(ctx, other.addr, true))
+	last.order(catalog.Command{Tag: &catalog.Tagging{Tag: "beta", Image: catalog.Ref{Name: "bad"}}})
+	r.start()
+	eventually(t, "the log has the loss", func() bool { return last.catalog.CheckHistory() != nil })
+	wantWords(t, other.lostLogProblem(), "tag good latest")
 }
 
 // copiesOfALoneStore returns a farm that is off, in which two origins have each run alone on a copy of one store.
