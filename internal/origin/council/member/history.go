@@ -8,11 +8,10 @@ import (
 // When every member is restored from a backup, the log has two histories, and Raft's terms and indexes say nothing of which is right.
 // This file chooses by the users' changes, and never lets the only copy of one be overwritten.
 
-// adopt takes the log in a reply, if it is better than its own, or is the running farm's and of another history.
-func (m *Member) adopt(reply *Reply) {
-	log, mine, theirs := reply.Log, m.head(), reply.From.Head
-	reply.Log = nil
-	if log == nil || mine.foreign(theirs) || theirs.compare(mine) <= 0 && !m.straysFrom(&reply.From) || m.torn() {
+// adopt takes the log from a reply, if it is better than its own, or is the running farm's and of another history.
+func (m *Member) adopt(log *Log, from *report) {
+	mine, theirs := m.head(), from.Head
+	if log == nil || mine.foreign(theirs) || theirs.compare(mine) <= 0 && !m.straysFrom(from) || m.torn() {
 		return
 	}
 	if mine.Era == theirs.Era {
@@ -24,11 +23,11 @@ func (m *Member) adopt(reply *Reply) {
 	} else if mine.Era.Log == theirs.Era.Log {
 		offered, outranked := m.weigh(*log)
 		if outranked {
-			m.reinstate(offered, &reply.From)
+			m.reinstate(offered, from)
 			return
 		}
 	}
-	backup := m.backupAfterTaking(&reply.From)
+	backup := m.backupAfterTaking(from)
 	m.failure = m.supplant(*log)
 	if m.failure != nil {
 		return

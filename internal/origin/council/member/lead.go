@@ -116,9 +116,13 @@ func (m *Member) nextSeatChange() *SeatChange {
 	saved := map[uint64]uint64{}
 	m.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) { saved[id] = progress.Match })
 	for _, id := range m.state.ids() {
-		switch seat, h := m.state.Seats[id], m.healthOf(id); {
+		seat, h := m.state.Seats[id], m.healthOf(id)
+		if m.answersInEra(seat) {
+			h.heard = m.now
+		}
+		switch {
 		case id == m.id:
-		case seat.Voter && len(m.state.voters()) > 2 && m.now-h.saving > m.config.Timeout, !seat.Voter && m.now-h.heard > m.config.Timeout && !m.joining(seat):
+		case seat.Voter && len(m.state.voters()) > 2 && m.now-h.saving > m.config.Timeout, !seat.Voter && m.now-h.heard > m.config.Timeout:
 			return &SeatChange{ID: id}
 		case !seat.Voter && m.keepsUp(id, saved[id]):
 			return &SeatChange{ID: id, Seat: &Seat{seat.Addr, true}}
@@ -132,10 +136,11 @@ func (m *Member) nextSeatChange() *SeatChange {
 	return nil
 }
 
-// joining reports whether a learner answers and is still waking. On a slow link it takes long to hear of its seat.
-func (m *Member) joining(seat Seat) bool {
+// answersInEra reports whether a seat's member answered the last call, with a log of this era. A learner on a slow link may itself
+// not call for long, even once it is awake, since its last call may still be fetching the log.
+func (m *Member) answersInEra(seat Seat) bool {
 	r := m.reportFrom(seat.Addr)
-	return r != nil && !r.awake() && r.Head.Era == m.state.Era
+	return r != nil && r.Head.Era == m.state.Era
 }
 
 // keepsUp reports whether a learner can save, and has saved what was applied a moment ago. A distant one never has the very latest entry

@@ -147,6 +147,7 @@ func (m *Member) dueCalls() (calls []*Request) {
 			continue
 		}
 		l.sending = &Request{From: m.report(), To: addr, Notes: l.queue, WantSeed: !m.log.exists() || m.state.lone() || m.forcing != ""}
+		l.sending.TakesTail = m.seated == nil
 		if l.reply != nil {
 			l.sending.Gate, l.sending.WantLog = l.reply.From.Gate, m.straysFrom(&l.reply.From)
 			if m.rivalled(&l.reply.From) {
@@ -237,7 +238,7 @@ func (m *Member) Answer(request *Request) *Reply {
 		reply.Unseated = from.Head.Era == mine.Era && m.state.unseated(from.ID)
 		reply.Forgotten, reply.Rivalled = m.state.keepsOut(from.Run), m.rivalled(from)
 		if !from.awake() && !mine.Lone && !m.withholding() && (mine.compare(from.Head) > 0 || request.WantLog) {
-			reply.Log = new(m.log)
+			m.enclose(request, reply)
 		}
 		if request.WantSeed {
 			reply.Seed = m.seed
@@ -266,7 +267,7 @@ func (m *Member) Replied(request *Request, reply *Reply) (misled bool) {
 	switch {
 	case reply == nil:
 	case m.seated == nil:
-		m.adopt(reply)
+		m.adopt(m.enclosed(request, reply), &reply.From)
 	case m.hasOtherHistory(request.From.Head, reply), m.leftAlone(&reply.From),
 		(reply.Unseated || reply.Rivalled && m.state.Seats[m.seatOf(request.To)].Voter) && request.From.ID == m.id:
 		m.sleep()

@@ -14,12 +14,15 @@ type Request struct {
 	Notes    []note `json:"notes,omitempty"`
 	WantSeed bool   `json:"want_seed,omitempty"`
 	WantLog  bool   `json:"want_log,omitempty"` // although its own looks better, since that is of another history
+	// TakesTail says that it understands Reply.Tail, which 0.5.0 does not.
+	TakesTail bool `json:"takes_tail,omitempty"`
 }
 
 // Reply answers a Request at once, from memory.
 type Reply struct {
 	From      report `json:"from"`
-	Log       *Log   `json:"log,omitempty"` // if the caller is waking, and this log is better than its own
+	Log       *Log   `json:"log,omitempty"`  // if the caller is waking, and this log is better than its own
+	Tail      *tail  `json:"tail,omitempty"` // in place of Log, if the caller has the rest
 	Seed      []byte `json:"seed,omitempty"`
 	Resend    bool   `json:"resend,omitempty"`    // the notes were dropped, because the gate has changed
 	Unseated  bool   `json:"unseated,omitempty"`  // the caller's ID has lost its seat

@@ -352,6 +352,42 @@ func TestAMemberRejoinsThoughTheLogTakesLongToReachIt(t *testing.T) {
 	s.rejoin(func(_, _ *machine) { s.logTime = 2 * s.timeout })
 }
 
+func TestAReturningMemberIsSentAWholeLogOnlyIfItHasNone(t *testing.T) {
+	for most, emptied := range map[int]bool{0: false, 2: true} {
+		s := newScript(t, 0, 3)
+		s.rejoin(func(_, away *machine) {
+			s.counts["whole logs"] = 0
+			if emptied {
+				away.disk = member.Log{}
+			}
+		})
+		if sent := s.counts["whole logs"]; sent > most {
+			t.Errorf("it was sent %d, and needs at most %d", sent, most)
+		}
+	}
+}
+
+// It hears of its seat from the other voter, while its call to the leader is still under way.
+func TestALearnerThatAnswersKeepsItsSeatUntilItCanCallTheLeader(t *testing.T) {
+	s := newScript(t, 0, 3)
+	s.timeout = time.Second
+	var returning *machine
+	s.rejoin(func(leader, away *machine) {
+		returning = away
+		until := s.now + 2*s.timeout
+		s.intercept = func(from, to *machine, request *member.Request, deliver func()) bool {
+			held := from == away && to == leader && (request.From.WantsSeat || request.From.ID != 0) && s.now < until
+			if held {
+				s.after(until-s.now, deliver)
+			}
+			return held
+		}
+	})
+	if wakes := returning.Status().Wakes; wakes != 1 {
+		t.Errorf("it woke %d times", wakes)
+	}
+}
+
 // Its own calls still get their replies, as behind a firewall that closes its port.
 func TestALeaderThatTakesNoCallsIsReplaced(t *testing.T) {
 	for seed := range uint64(20) {

@@ -359,6 +359,9 @@ func (m *machine) call(request *member.Request) {
 			to.flush()
 			reply := to.Answer(request)
 			reply.Rivalled = reply.Rivalled && m.format >= to.format
+			if reply.Log != nil {
+				m.counts["whole logs"]++
+			}
 			if reply.Log != nil && m.logTime > 0 {
 				m.after(m.logTime, func() { end(reply) })
 				return
