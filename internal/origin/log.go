@@ -46,12 +46,13 @@ type membership struct {
 	folder     catalog.FarmID // the farm that the store was in when it was opened, if it says
 	olderPeers []string       // the origins that its catalogue from before the log names
 
-	reporting    *semaphore.Weighted             // held from reading the catalogue's News until they are logged
-	shown        atomic.Pointer[catalog.Receipt] // a host's or its own, of a change that this member lacked
-	lostLog      atomic.Pointer[lostLog]
-	lostRemovals sync.Map // the names that are removed in the logs which it has set aside, or no longer has
-	alone        loneAnswers
-	freeingUntil atomic.Pointer[time.Time]
+	reporting         *semaphore.Weighted             // held from reading the catalogue's News until they are logged
+	shown             atomic.Pointer[catalog.Receipt] // a host's or its own, of a change that this member lacked
+	lostLog           atomic.Pointer[lostLog]
+	lostRemovals      sync.Map    // the names that are removed in the logs which it has set aside, or no longer has
+	hasLostTombstones atomic.Bool // some of those may still be in the store
+	alone             loneAnswers
+	freeingUntil      atomic.Pointer[time.Time]
 }
 
 // join opens the catalogue and the log. Until there is a log, the catalogue is what the store alone would found.
@@ -76,8 +77,17 @@ func (o *Origin) join(config Config) error {
 	o.catalog.Shelve(seed.Records)
 	o.farm.folder, o.farm.olderPeers, o.farm.reporting = seed.Farm, seed.Peers(), semaphore.NewWeighted(1)
 	o.peers.listed = slices.Compact(slices.Sorted(slices.Values(slices.Concat(config.Peers, seed.Peers()))))
+	opened := make(chan struct{}) // until then the lost removals are not known
+	defer close(opened)
+	save := func(write func() error) error {
+		<-opened
+		if err := o.dropLostTombstones(); err != nil {
+			return err
+		}
+		return o.withRoom(write)
+	}
 	o.farm.Council, err = council.Open(council.Config{
-		Peers: o.peers.listed, FS: sharedFiles{o.disk}, Dir: config.Store, WithRoom: o.withRoom, Log: o.log,
+		Peers: o.peers.listed, FS: sharedFiles{o.disk}, Dir: config.Store, WithRoom: save, Log: o.log,
 		Machine: o.catalog, Format: catalog.Format, NewMachine: func() council.Machine { return catalog.New(time.Now) },
 		Shown: o.showMark, SetAside: o.reviewLostLog, Redial: o.peers.redial,
 		Seed: func() []byte {

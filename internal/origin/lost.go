@@ -51,7 +51,23 @@ func (o *Origin) lostLogProblem() error {
 func (o *Origin) noteLostRemovals(names []string) {
 	for _, name := range names {
 		o.farm.lostRemovals.Store(name, nil)
+		o.farm.hasLostTombstones.Store(true)
 	}
+}
+
+// dropLostTombstones comes before each save of the log. Beside the farm's log, the next run would take them for removals to propose.
+func (o *Origin) dropLostTombstones() error {
+	if !o.farm.hasLostTombstones.Load() || o.estranged() != nil {
+		return nil
+	}
+	o.burying.Lock()
+	defer o.burying.Unlock()
+	_, unlogged, err := o.compareTombstones()
+	if err == nil {
+		err = o.store.Unremove(slices.DeleteFunc(unlogged, func(name string) bool { return !o.isLostRemoval(name) })...)
+	}
+	o.farm.hasLostTombstones.Store(err != nil)
+	return err
 }
 
 // isLostRemoval reports whether a tombstone that the log lacks is from another history, in which the name may have had another image.

@@ -4,11 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/council"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs"
@@ -72,9 +75,8 @@ func TestADiskFromBeforeARestoreRemovesNoLaterImage(t *testing.T) {
 	r.awaitCopies("rc")
 }
 
-func TestAMemberThatHasGivenUpItsLogRemovesNothing(t *testing.T) {
-	slow.Test(t)
-	t.Parallel()
+// givenUpRemoval returns a pair that has the image rc, and its one origin that is off. That has removed rc, and given its log up.
+func givenUpRemoval(t *testing.T) (*rig, *site) {
 	r := newRig(t, 2)
 	r.publish("rc", numbered(1))
 	older, s := r.backup(), r.origins[1]
@@ -83,9 +85,40 @@ func TestAMemberThatHasGivenUpItsLogRemovesNothing(t *testing.T) {
 	before := s.backup()
 	r.restore(older)
 	must.Pass(t, before.Remove("/store/log.json"), before.Remove("/store/state.json"))
-	s.startOn(before)
-	r.settle()
+	s.stop()
+	s.disk = before
+	return r, s
+}
+
+func TestAMemberThatHasGivenUpItsLogRemovesNothing(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	r, _ := givenUpRemoval(t)
+	r.start()
 	r.emptyTrash()
+	r.wantTag("rc", "rc")
+	r.awaitCopies("rc")
+}
+
+func TestAMemberThatIsKilledAsItGivesUpItsLogRemovesNothing(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	r, s := givenUpRemoval(t)
+	var deleting atomic.Bool
+	s.hangOn(func(op crashfs.Op) bool {
+		if op.Kind == crashfs.Remove && op.Path == "/store/removed/rc" {
+			deleting.Store(true)
+		}
+		return deleting.Load() && op.Path == "/store/removed/rc"
+	})
+	s.start()
+	eventually(t, "it is about to delete the tombstone, and has saved all that it can", func() bool {
+		_, _, unsaved := council.Load(s.disk, s.dir, catalog.New(time.Now))
+		return deleting.Load() && (unsaved == nil || strings.Contains(fmt.Sprint(s.farm.Status().Problem), "cannot save"))
+	})
+	s.stop()
+	r.start()
+	must.Pass(t, s.reconcile())
 	r.wantTag("rc", "rc")
 	r.awaitCopies("rc")
 }

@@ -1,9 +1,19 @@
 package store
 
-// Unremove deletes the tombstone of a removal that the farm has lost, so that the store can hold what the name now means.
-func (s *Store) Unremove(name string) error {
-	if err := s.fs.Remove(s.path(removedDir, name)); err != nil {
+import (
+	"errors"
+	"io/fs"
+)
+
+// Unremove deletes the tombstones of removals that the farm has lost, so that the store can hold what the names now mean.
+func (s *Store) Unremove(names ...string) error {
+	for _, name := range names {
+		if err := s.fs.Remove(s.path(removedDir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if err := s.fs.SyncDir(s.path(removedDir)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return s.fs.SyncDir(s.path(removedDir))
+	return nil
 }
