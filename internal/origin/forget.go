@@ -124,7 +124,8 @@ func (o *Origin) forgetMember(ctx context.Context, gone originapi.Forgetting) er
 	unseating, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if err := o.farm.Forget(unseating, gone.Addr, gone.Force); errors.Is(err, council.ErrNoMajority) && !gone.Force {
-		return retry.Later(fmt.Errorf("%w. If the members that do not answer are off, and stay off until this is done, add --force", err))
+		return retry.Later(fmt.Errorf("%w. If the members that do not answer are off, and stay off until this is done, add --force. "+
+			"That gives up any change which only they have", err))
 	} else if errors.Is(err, council.ErrNoMajority) || errors.Is(err, council.ErrUnknown) {
 		return o.explain(err)
 	} else if err != nil {

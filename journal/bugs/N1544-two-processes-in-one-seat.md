@@ -1,4 +1,4 @@
-# N1544: a replacement beside the old machine shares its seat
+# N1544: a replacement beside the old machine shares its seat (open in part)
 
 ## Who found it
 
@@ -18,10 +18,20 @@ Each voter lets one run at a time hold an address, and prefers the one that answ
 
 Dialling the name again, so that the replacement wins at once, was weighed and dropped: the old half of a pair would confirm tags alone until it heard of that. The same remains possible if the old machine runs on while it is cut off from the other member, since that looks like its death. So the runbook now stops it first.
 
+## Why the rest stays
+
+Call the pair A and B, and put a client beside A behind a cut.
+
+1. A and the client see just what they would if B had died. A pair promises tags then, so A confirms them.
+2. B and the replacement see just what they would if A had died. A replacement must work then, so they move the tag.
+
+No message crosses the cut, so only giving up one of the two helps. A lease gives up the first: every pair would lose its tags soon after either origin died. The operator's word gives up the second, and
+is no surer than the runbook's step to stop the old one. A host that has the receipt of the later move shows it to A, which then refuses. With three voters, A alone confirms nothing.
+
 ## Cost
 
 A restarted member may need one more call to wake, or up to 3 s if its old machine hangs.
 
 ## Test
 
-`fixed/n1544-*.sh`, `TestUpheavalsBreakNoPromise` and `TestAHandlersPanicEndsTheProgram`.
+`fixed/n1544-*.sh`, `TestUpheavalsBreakNoPromise` and `TestAHandlersPanicEndsTheProgram`. `n1544-replaced-origin-runs-on-behind-a-cut.sh` shows the rest.

@@ -18,14 +18,20 @@ It needs only what was applied up to 2.5 s ago, and keeps its seat while it answ
 
 ## Cost
 
-Just after its promotion a distant member can delay a commit by a round trip. A waking member still fetches the whole log from each other one.
+Just after its promotion a distant member can delay a commit by a round trip. A member with no log, or one from before the others' last snapshot, still fetches the whole log from each of them.
+It fetches it again if they compact theirs past that copy meanwhile.
 
 ## Test
 
 `TestADistantMemberRegainsItsVoteInABusyFarm`, `TestAMemberRejoinsThoughTheLogTakesLongToReachIt` and `fixed/n1616-*.sh`.
 
-## Still open: the slow link
+## The slow link, a second time
 
-The fix ends the distant member's case, and only narrows the slow link's. That script held in at least two runs after the fix, and failed in two, each beside other scripts.
-In those the origin had no seat after 60 s, and had been sent 72 and 77 MB for a log of 4 MB. So it is the product that goes round in circles, and not the script that is short of time.
-The remaining cause is not known. The next thing to try is having a waking member fetch the log from one other only. `test/known/n1616-*.sh` shows it, with the same load and limits.
+After that fix the slow link's script still failed in two runs of four. The origin had no seat after 60 s, and had been sent over 70 MB for a log of 4 MB. There were two causes.
+
+- Each new entry, its own seat too, cost a waking member the whole log again from every other. It is now sent only the entries after those that it has committed, if the other's log has the same
+  history up to there. It asks for that in a new field, so a member of 0.5.0 gets and gives whole logs as before.
+- The leader excused a silent learner only while that was waking. One that woke on the other voter's reply, while its call to the leader was still fetching a log, lost its seat at once, and began again.
+  A learner now keeps its seat while it answers the leader's calls.
+
+`TestAReturningMemberIsSentAWholeLogOnlyIfItHasNone` and `TestALearnerThatAnswersKeepsItsSeatUntilItCanCallTheLeader` run in simulated time, and both failed before.

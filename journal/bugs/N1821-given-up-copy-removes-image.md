@@ -16,11 +16,12 @@ An origin proposes the tombstones that the log lacks. The fix of [X193](X193-oth
 
 A folder that has had a log, and starts without one, proposes none of its tombstones. They still count if it founds a new log.
 
+At first only memory knew which those were, so after a kill the next run found them beside the farm's log, and proposed them. The origin now deletes them before it saves a log that lacks their removals.
+
 ## Cost
 
 If the others are restored from a backup while one member's log is damaged, that member's later removals are lost with its other changes.
-A kill in the moment between taking the farm's log and deleting the tombstones still lets the next run propose them.
 
 ## Test
 
-`fixed/n1821-given-up-copy-removes-image.sh` and `TestAMemberThatHasGivenUpItsLogRemovesNothing`.
+`fixed/n1821-given-up-copy-removes-image.sh` and `TestAMemberThatHasGivenUpItsLogRemovesNothing`. `TestAMemberThatIsKilledAsItGivesUpItsLogRemovesNothing` cuts the power at the deletion, and failed without the second part.

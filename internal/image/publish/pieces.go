@@ -151,7 +151,8 @@ func (e unsureError) Unwrap() error { return store.ErrTaken }
 func (e unsureError) Error() string {
 	return fmt.Sprintf("%s has the digest %s, and this input gives another. Its index, which says how each piece was compressed, is not there to be read: "+
 		"either this is another file, or the image had pieces of another --codec or of a Swarmboot built with a C compiler. "+
-		"Repair it with `swarmboot verify`, or first publish again the images that it shares pieces with, or publish under a new name", e.bound.Name, e.bound.Digest)
+		"Repair it with `swarmboot verify`, or first publish again the images that it shares pieces with, or publish under a new name. "+
+		"If you have just rebuilt the farm, a witness has kept the old names: rebuild it again, and empty that folder too", e.bound.Name, e.bound.Digest)
 }
 
 // taken is the error for a publish that did not arrive at the image that its name stands for.
