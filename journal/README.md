@@ -222,6 +222,7 @@ Entries name releases by commit or by order:
 | [one-authority](one-authority.md) | The catalogue alone says what a name means, and the store follows it. | The rule does. [one-log](one-log.md) replaced the notices and the single file that upheld it. |
 | [one-log](one-log.md) | Names, tags and hosts are a state machine behind one log, and a removed image waits a week after any restart. | Yes. |
 | [council](council.md) | A Raft log whose members repair old and empty disks before they vote, and wait for a disk only to acknowledge. | Yes. |
+| [procedures](procedures.md) | Each procedure of the runbook and of the origins' page runs as a test. | Yes. |
 | [two-histories](two-histories.md) | After a restore, members choose between logs by the users' changes, and keep the one that loses. | Yes. |
 | [departing-hosts](departing-hosts.md) | A host leaves by ending its ID, and an ephemeral one lapses by the clock of the log. | Yes. |
 | [tag-order](tag-order.md) | Every publish promises its tags in its first entry, and a repeat voids what is older without entering the history. | Yes. |
