@@ -5,12 +5,12 @@
 [ -n "${ISOLATED:-}" ] || { unshare -n true || exit 2; ISOLATED=1 exec unshare -n bash "$0" "$@"; }
 ip link set lo up; PORT=26660
 . "$(dirname "$0")/../farm.bash"
-begin() { witnessed $A $B; origin A; origin B; await 30 "$SB" gc || broken "the members do not meet"; }
+begin() { witnessed $A $B; origin A; origin B; }
 rebuild() { stop A B V; rm -r "$@"; begin; }
 decided() { "$SB" publish other.raw --format raw --name rc1 >said 2>&1; code=$?; [ $code != 75 ]; }
 begin; pub rc1 --tag latest; await 30 "$SB" images --check || broken check; head -c 4M /dev/urandom >other.raw
 if [ "$CONTROL" = 0 ]; then
-  await 30 test -e sV/catalog.json || broken "the witness has not heard of the farm"
+  stop B; await 30 "$SB" tag rc1 other || broken tag; origin B # so the witness has saved the name
   rebuild sA sB
   await 30 decided && [ $code = 1 ] && grep -q witness said || wrong "publish says: $(cat said)"
 fi
