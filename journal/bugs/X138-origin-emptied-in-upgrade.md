@@ -1,4 +1,4 @@
-# X138: an origin that is emptied during the upgrade from 0.4.0 gives no tags (open)
+# X138: an origin that is emptied during the upgrade from 0.4.0 gives no tags
 
 ## Who found it
 
@@ -6,16 +6,26 @@
 
 ## How it showed
 
-Tags exit 75 until the other origin is upgraded. Origins of 0.4.0 that never were peers stay two farms.
+Tags exited 75 until the other origin was upgraded.
 
 ## Cause
 
-The two releases exchange no pieces, and a log is founded only from all catalogues.
+Before there is a log, a lookup needs all origins to agree, and the empty one knew no name.
 
-## Why it stays
+## Fix
 
-The emptied origin could pass on the old one's answer, but upgraded hosts could fetch no piece of that image, so jobs would hang where they now exit 75. Serving them takes 0.4.0's whole protocol, and upgrading the other origin ends the outage. Two farms may have given one name to different images, so nothing merges them.
+An origin with an empty store and no log has no say. It gives the answer on which the others agree, if one of them runs 0.4.0, and hosts fetch the pieces from that one.
+The farm would give the same answer once that origin is upgraded.
 
 ## Test
 
-`x138-origin-emptied-in-upgrade-stops-tags.sh` shows it.
+`fixed/x138-origin-emptied-in-upgrade-stops-tags.sh`, which failed before. It now also reads the image on an upgraded host, and ends the upgrade.
+
+## Cost
+
+An empty origin with no log takes up to 300 ms longer over a lookup while a peer hangs. It still refuses if the old origin takes longer than that.
+Origins of 0.4.0 that never were peers stay two farms, since they may have given one name to different images.
+
+## Tried and dropped
+
+This was first left open, on the guess that the two releases exchange no pieces. Building it showed that only the control protocol differs.
