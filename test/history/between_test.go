@@ -134,15 +134,19 @@ func (i *interval) holdPublish(step string) {
 		_, release := m.holdNext(step)
 		i.releases = append(i.releases, release)
 	}
+	i.startPublish()
+	for _, m := range i.origins {
+		closely().Until(i.t, "the publish is held up", exists(m.Data+".held"))
+	}
+}
+
+func (i *interval) startPublish() {
 	source, remove := i.saveImage(i.next)
 	i.t.Cleanup(remove)
 	i.args = i.toOrigins("--to", append(source, "--name", i.next.name, "--tag", tag, fmt.Sprint("--early=", i.early || i.rot))...)
 	ctx, signal := context.WithCancel(i.t.Context())
 	i.signal, i.exit = signal, make(chan int, 1)
 	go func() { i.exit <- i.publishNext(ctx) }()
-	for _, m := range i.origins {
-		closely().Until(i.t, "the publish is held up", exists(m.Data+".held"))
-	}
 }
 
 // saveImage returns the arguments that publish an image from a file, which unlike a pipe is done in two stages.
@@ -157,7 +161,10 @@ func (f *farm) saveImage(image *image) (args []string, remove func()) {
 func (m *image) reader() io.Reader { return io.NewSectionReader(m.source, 0, m.source.Size()) }
 
 func (i *interval) publishNext(ctx context.Context) int {
-	_, exit := i.commandUntil(ctx, syscall.SIGKILL, check.Command{Verb: "publish", Early: i.early || i.rot, Name: i.next.name, Tag: tag, Content: i.next.content, Signalled: true}, nil, i.args...)
+	out, exit := i.commandUntil(ctx, syscall.SIGKILL, check.Command{Verb: "publish", Early: i.early || i.rot, Name: i.next.name, Tag: tag, Content: i.next.content, Signalled: true}, nil, i.args...)
+	if exit > 0 {
+		i.t.Log(out.failure)
+	}
 	return exit
 }
 

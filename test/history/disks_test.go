@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"swarmboot/internal/disk/nbd"
 	standin "swarmboot/internal/lab/guest"
 	"swarmboot/internal/lab/probe"
 	"swarmboot/internal/lab/rig"
@@ -86,9 +87,7 @@ func (f *farm) attachSeveral(asFiles bool) (vm severalDisks) {
 		g.uri, g.vhostUser, g.mixed, g.readers, g.connections = d.URI, d.VhostUser, !asFiles, 4, 2
 		g.disk.Greedy = true // the random run judges the deadline
 		if asFiles {
-			file := strings.TrimSuffix(path+"."+d.Name, ".")
-			g.uri = fileScheme + file
-			f.t.Cleanup(func() { _ = unix.Unmount(file, unix.MNT_DETACH) }) // a scene that ends has removed it
+			g.useFile(path, d.Name)
 		}
 		vm.guests = append(vm.guests, g)
 	}
@@ -155,9 +154,7 @@ func (vm severalDisks) live() {
 	for _, g := range vm.guests {
 		g.kept = false
 		g.scan(f.t.Context(), g.disk.Sectors, 4, 2048)
-		if i := slices.IndexFunc(g.disk.Ops, func(op check.Op) bool { return op.Broken }); i >= 0 && strings.HasPrefix(g.uri, fileScheme) {
-			f.t.Errorf("the file of %s did not wait for its node: %s", g.disk.VM, g.disk.Ops[i].Error)
-		}
+		g.expectFileToHaveWaited()
 	}
 	for _, g := range vm.guests {
 		g.leave()
@@ -165,6 +162,19 @@ func (vm severalDisks) live() {
 }
 
 const fileScheme = "file:"
+
+// useFile takes the path that --file was given, and the name of the guest's disk.
+func (g *guest) useFile(path, disk string) {
+	file := strings.TrimSuffix(path+"."+disk, ".")
+	g.uri = fileScheme + file
+	g.host.farm.t.Cleanup(func() { _ = unix.Unmount(file, unix.MNT_DETACH) }) // a scene that ends has removed it
+}
+
+func (g *guest) expectFileToHaveWaited() {
+	if i := slices.IndexFunc(g.disk.Ops, func(op check.Op) bool { return op.Broken }); i >= 0 && strings.HasPrefix(g.uri, fileScheme) {
+		g.host.farm.t.Errorf("the file of %s did not wait for its node: %s", g.disk.VM, g.disk.Ops[i].Error)
+	}
+}
 
 // dialDisk is standin.Dial, and also opens a file's path that follows fileScheme.
 func dialDisk(ctx context.Context, address string) (standin.Disk, error) {
@@ -184,7 +194,13 @@ func dialDisk(ctx context.Context, address string) (standin.Disk, error) {
 // fileDisk uses a file as QEMU does with cache=none.
 type fileDisk struct{ plain, durable *os.File }
 
-func onlyError(_ int, err error) error { return err }
+// onlyError gives a refusal for want of room in the form that a socket does.
+func onlyError(_ int, err error) error {
+	if errors.Is(err, unix.ENOSPC) {
+		return nbd.ENOSPC
+	}
+	return err
+}
 
 func (d fileDisk) Size() int64                       { return must.Get(d.plain.Stat()).Size() }
 func (d fileDisk) ReadAt(p []byte, off int64) error  { return onlyError(d.plain.ReadAt(p, off)) }

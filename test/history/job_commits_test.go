@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"swarmboot/internal/lab/rig"
+	"swarmboot/internal/lab/rigtest"
 	"swarmboot/internal/node/clients"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/test/history/check"
@@ -24,32 +25,45 @@ func TestPromisesHoldForJobsThatCommit(t *testing.T) {
 	t.Parallel()
 	s := newSetup(t)
 	s.hosts = 1
-	f := newFarm(t, s)
+	for files, name := range []string{"sockets", "a file and a socket", "files"} {
+		t.Run(name, func(t *testing.T) {
+			if files > 0 {
+				rigtest.NeedRoot(t)
+			}
+			t.Parallel()
+			newFarm(t, s).buildUnderFaults(files)
+		})
+	}
+}
+
+// buildUnderFaults has each job's guests use that many of its disks as files.
+func (f *farm) buildUnderFaults(files int) {
+	t := f.t
 	f.release(0)
 	for how, stop := range map[string]func(rig.Group) error{"kill": rig.Group.Kill, "stop": rig.Group.Stop} {
 		down := func(meanwhile func()) { must.Pass(t, restart(stop)(f.hosts[0], meanwhile)) }
 		restarts := func() {
 			must.Pass(t, f.strikeAtOnce(fault{kind: how, strike: restart(stop)}, f.hosts, 0))
 		}
-		f.runBuilder(how+"-between-guests", 0, func(b *builder) {
+		f.runBuilder(how+"-between-guests", files, 0, func(b *builder) {
 			b.awaitNoMarker()
 			restarts()
 			b.work(func(*guest, lines) {})
 		})
-		f.runBuilder(how+"-under-a-guest", 0, func(b *builder) {
+		f.runBuilder(how+"-under-a-guest", files, 0, func(b *builder) {
 			b.work(func(g *guest, client lines) {
 				restarts()
 				g.round(client, []check.Op{{Kind: check.Write, Count: 8}})
 			})
 			b.work(func(*guest, lines) {}) // it comes back, and does not repeat that write
 		})
-		f.runBuilder(how+"-after-a-failed-write", overlayLimit, func(b *builder) {
+		f.runBuilder(how+"-after-a-failed-write", files, overlayLimit, func(b *builder) {
 			b.work(overfill)
 			restarts()
 		})
-		f.runBuilder(how+"-and-a-cancel", 0, func(b *builder) { down(b.cancelAtItsEnd) })
+		f.runBuilder(how+"-and-a-cancel", files, 0, func(b *builder) { down(b.cancelAtItsEnd) })
 	}
-	f.runBuilder("kept-after-a-failed-write", overlayLimit, func(b *builder) {
+	f.runBuilder("kept-after-a-failed-write", files, overlayLimit, func(b *builder) {
 		b.work(overfill)
 		b.guests[0].settle("detach", b.VM, "--keep")
 	})
@@ -73,21 +87,29 @@ type builder struct {
 }
 
 // runBuilder has a job write to both its disks, go through a scene, and exit with 0. It then reads back the image, or else the kept disks.
-func (f *farm) runBuilder(name string, limit int64, scene func(*builder)) {
+func (f *farm) runBuilder(name string, files int, limit int64, scene func(*builder)) {
 	host, image, began := f.hosts[0], f.newest(), f.now()
 	b := &builder{Build: check.Build{VM: name}, farm: f}
-	b.run = f.desk.Command(f.t.Context(), append(f.toOrigins("--to", "run", image.name, "--vm", name, "--data", host.Data, "--disk", "second="+image.name,
-		"--overlay-limit", fmt.Sprint(limit, "B"), "--commit", name, "--commit-disk", "second"), "--", "sh", "-c", jobScript)...)
+	path := filepath.Join(f.rig.Dir, name)
+	args := f.toOrigins("--to", "run", image.name, "--vm", name, "--data", host.Data, "--disk", "second="+image.name,
+		"--overlay-limit", fmt.Sprint(limit, "B"), "--commit", name, "--commit-disk", "second")
+	if files > 0 {
+		args = append(args, "--file", path)
+	}
+	b.run = f.desk.Command(f.t.Context(), append(args, "--", "sh", "-c", jobScript)...)
 	b.input, b.log = must.Get(b.run.StdinPipe()), must.Get(b.run.StderrPipe())
 	output := bufio.NewScanner(must.Get(b.run.StdoutPipe()))
 	must.Pass(f.t, b.run.Start())
 	if !output.Scan() {
 		f.t.Fatalf("%s did not start: %s", name, must.Get(io.ReadAll(b.log)))
 	}
-	for _, d := range b.disk().All() {
+	for slot, d := range b.disk().All() {
 		g := host.guestOf(image, name, name+":"+d.Name)
 		g.uri, g.readers, g.disk.Limit, g.disk.Attached = d.URI, 2, limit, check.Span{Start: began, End: f.now()}
 		g.disk.Greedy = true // the random run judges the deadline
+		if slot < files {
+			g.useFile(path, d.Name)
+		}
 		b.guests, b.Disks = append(b.guests, g), append(b.Disks, &g.disk)
 	}
 	b.work(func(*guest, lines) {})
@@ -96,6 +118,9 @@ func (f *farm) runBuilder(name string, limit int64, scene func(*builder)) {
 	f.t.Logf("%s:\n%s", name, must.Get(io.ReadAll(b.log)))
 	_ = b.run.Wait() // the record has its code
 	b.Exit = b.run.ProcessState.ExitCode()
+	for _, g := range b.guests {
+		g.expectFileToHaveWaited()
+	}
 	b.readImage()
 	b.readKept()
 	f.locked(func() {
@@ -110,12 +135,15 @@ func (b *builder) disk() *nodeapi.Disk {
 // work has each guest write to its disk in turn, and the first then do more. It returns once the node has seen them go, unless it has cut them off.
 func (b *builder) work(more func(*guest, lines)) {
 	for slot, g := range slices.Backward(b.guests) {
-		g.visit(b.farm.t.Context(), g.uri, func(client lines) {
+		connected := g.visit(b.farm.t.Context(), g.uri, func(client lines) {
 			g.round(client, []check.Op{{Kind: check.Write, First: 8 + g.random.IntN(hotSectors-16), Count: 8}})
 			if slot == 0 {
 				more(g, client)
 			}
 		})
+		if !connected {
+			b.farm.t.Errorf("%s could not open its disk", g.disk.VM)
+		}
 	}
 	closely().Until(b.farm.t, "the guests have gone", func() bool {
 		return !slices.ContainsFunc(b.disk().Processes, func(c clients.Client) bool { return c.Connections > 0 })

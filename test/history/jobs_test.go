@@ -11,7 +11,6 @@ import (
 	"syscall"
 	"time"
 
-	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/test/history/check"
@@ -112,7 +111,7 @@ func (g *guest) runJob(j *check.Job) bool {
 // visit connects once, if it can: a job's disk may rightly have gone.
 func (g *guest) visit(ctx context.Context, uri string, use func(lines)) (connected bool) {
 	dialled := g.host.farm.now()
-	client, err := nbd.Dial(ctx, uri)
+	client, err := dialDisk(ctx, uri)
 	if err == nil {
 		use(lines{{Disk: client, dialled: dialled}})
 		client.Close()

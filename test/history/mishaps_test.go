@@ -308,20 +308,28 @@ func crawlWithAnOriginDown(f *farm) {
 	g.leave()
 }
 
+// The deadline is promised for this many reads in flight, of this many sectors.
+const promisedDepth, promisedSectors = 16, 512
+
+// shuffledReads cover the disk once.
+func (g *guest) shuffledReads() (reads []check.Op) {
+	for _, n := range g.random.Perm(g.disk.Sectors / promisedSectors) {
+		reads = append(reads, check.Op{Kind: check.Read, First: n * promisedSectors, Count: promisedSectors})
+	}
+	return reads
+}
+
 // stream reads the disk in a random order, always with as much in flight as the deadline is promised for.
 func (g *guest) stream(longest time.Duration) {
-	const depth, sectors = 16, 512
 	client := g.connect(g.uri)
 	if client == nil {
 		return
 	}
 	defer client.close()
 	sent, end := len(g.disk.Ops), time.Now().Add(longest)
-	for _, n := range g.random.Perm(g.disk.Sectors / sectors) {
-		g.disk.Ops = append(g.disk.Ops, check.Op{Kind: check.Read, First: n * sectors, Count: sectors})
-	}
+	g.disk.Ops = append(g.disk.Ops, g.shuffledReads()...)
 	var reads errgroup.Group
-	for reads.SetLimit(depth); sent < len(g.disk.Ops) && time.Now().Before(end); sent++ {
+	for reads.SetLimit(promisedDepth); sent < len(g.disk.Ops) && time.Now().Before(end); sent++ {
 		number := sent
 		reads.Go(func() error { g.send(client[0], number); return nil })
 	}

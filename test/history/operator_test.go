@@ -173,11 +173,12 @@ func (f *farm) moveTag(name string) (exit int) {
 }
 
 // try attaches a name or a tag, for the record alone.
-func (m *machine) try(c check.Command) {
+func (m *machine) try(c check.Command) (exit int) {
 	vm := fmt.Sprint("tried", m.farm.tries.Add(1))
 	c.Verb, c.Host = "attach", m.Name
-	m.farm.command(c, nil, c.Name+c.Tag, "--vm", vm, "--data", m.Data, fmt.Sprint("--confirmed=", c.Confirmed))
+	_, exit = m.farm.command(c, nil, c.Name+c.Tag, "--vm", vm, "--data", m.Data, fmt.Sprint("--confirmed=", c.Confirmed))
 	m.detach(vm)
+	return exit
 }
 
 // keepAsking attaches the tag and the image removed last. It waits for nothing, so it also asks while the origins' faults

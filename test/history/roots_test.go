@@ -12,12 +12,31 @@ import (
 	"slices"
 	"testing"
 
+	"swarmboot/internal/image/store"
 	"swarmboot/internal/lab/probe"
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/rigtest"
 	"swarmboot/test/history/check"
 	"swarmboot/test/must"
 )
+
+const needs = "needs that met a gc"
+
+// dependants are the scenes in which something depends on the first release. Each calls meanwhile after gc has run, and before the need ends.
+var dependants = []struct {
+	name  string
+	stage func(f *farm, meanwhile func())
+	rule  string
+	idle  bool // no command is running meanwhile
+}{
+	{"export", collectUnderExport, needs, false},
+	{"standalone run", collectUnderStandaloneRun, needs, false},
+	{"base", collectUnderOverlay, needs, false},
+	{"base of a killed early publish", collectBeforeRepeat, needs, true},
+	{"warming", collectUnderWarming, needs, false},
+	{"rollbacks", collectAfterRollbacks, needs, true},
+	{"absent host", collectWithoutHost, "VMs on removed images that met a gc", true},
+}
 
 // TestGCTakesOnlyWhatNothingNeeds makes the first release old, and runs gc with its retention rules and no grace while something
 // depends on that release. Afterwards gc must free it.
@@ -26,24 +45,11 @@ func TestGCTakesOnlyWhatNothingNeeds(t *testing.T) {
 	t.Parallel()
 	s := newSetup(t)
 	s.hosts = 1
-	const needs = "needs that met a gc"
-	for _, c := range []struct {
-		name  string
-		stage func(*farm)
-		rule  string
-	}{
-		{"export", collectUnderExport, needs},
-		{"standalone run", collectUnderStandaloneRun, needs},
-		{"base", collectUnderOverlay, needs},
-		{"base of a killed early publish", collectBeforeRepeat, needs},
-		{"warming", collectUnderWarming, needs},
-		{"rollbacks", collectAfterRollbacks, needs},
-		{"absent host", collectWithoutHost, "VMs on removed images that met a gc"},
-	} {
+	for _, c := range dependants {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			f := newFarm(t, s)
-			c.stage(f)
+			c.stage(f, func() {})
 			expectKept(t, check.Check(&f.record), c.rule)
 			if !t.Failed() {
 				f.expectFirstToGo()
@@ -133,29 +139,30 @@ func (f *farm) qemuImg(args ...string) {
 }
 
 // collectUnder first leaves the first release to the retention rules, and then removes it.
-func (f *farm) collectUnder(by string, finish func() error) {
+func (f *farm) collectUnder(by string, meanwhile func(), finish func() error) {
 	f.need(by, func() error {
 		f.outdateFirst()
 		f.removeFirst()
+		meanwhile()
 		return finish()
 	})
 }
 
-func collectUnderExport(f *farm) {
+func collectUnderExport(f *farm, meanwhile func()) {
 	f.release(0)
 	first, out := f.newest(), filepath.Join(f.t.TempDir(), "out.raw")
 	finish := f.pauseAt(f.t.Context(), "export", f.toOrigins("--origins", "export", firstRelease, out)...)
-	f.collectUnder("an export", func() error { return errors.Join(finish(), first.compareWith(out)) })
+	f.collectUnder("an export", meanwhile, func() error { return errors.Join(finish(), first.compareWith(out)) })
 }
 
-func collectUnderStandaloneRun(f *farm) {
+func collectUnderStandaloneRun(f *farm, meanwhile func()) {
 	f.qemuImg("--version")
 	f.release(0)
 	first, out := f.newest(), filepath.Join(f.t.TempDir(), "out.raw")
 	const job = `touch "$PAUSE_job"; while [ -e "$PAUSE_job" ]; do sleep .05; done; timeout "$1" qemu-img convert -f raw "$SWARMBOOT_URI" "$0"`
 	run := f.toOrigins("--origins", "run", firstRelease, "--standalone", "--cache-dir", f.desk.Data)
 	finish := f.pauseAt(f.t.Context(), "job", append(run, "--", "sh", "-c", job, out, fmt.Sprint(timeout().Seconds()))...)
-	f.collectUnder("a standalone run", func() error { return errors.Join(finish(), first.compareWith(out)) })
+	f.collectUnder("a standalone run", meanwhile, func() error { return errors.Join(finish(), first.compareWith(out)) })
 }
 
 // overlay publishes the first release, and returns the command that publishes the next as an overlay on it.
@@ -175,44 +182,50 @@ func (f *farm) overlay() (next *image, args []string) {
 	return next, []string{"publish", path, "--name", next.name, "--base", firstRelease, "--early"}
 }
 
-func collectUnderOverlay(f *farm) {
+func collectUnderOverlay(f *farm, meanwhile func()) {
 	next, args := f.overlay()
 	finish := f.pauseAt(f.t.Context(), "cutting", f.toOrigins("--origins", args...)...)
-	f.collectUnder("a publish", func() error { return errors.Join(finish(), f.exportAndCompare(next)) })
+	f.collectUnder("a publish", meanwhile, func() error { return errors.Join(finish(), f.exportAndCompare(next)) })
 }
 
-func collectBeforeRepeat(f *farm) {
+func (f *farm) awaitBootable(name string) {
+	closely().Until(f.t, name+" is bootable", func() bool {
+		return slices.ContainsFunc(f.origins[0].loggedImages(), func(r store.Record) bool { return r.Name == name })
+	})
+}
+
+func collectBeforeRepeat(f *farm, meanwhile func()) {
 	next, args := f.overlay()
 	ctx, kill := context.WithCancel(f.t.Context())
 	finish := f.pauseAt(ctx, "sending", f.toOrigins("--origins", args...)...)
-	closely().Until(f.t, "the name is bootable", func() bool { return len(f.origins[0].loggedImages()) > 1 })
+	f.awaitBootable(next.name)
 	kill()
 	_ = finish() // it was killed
-	f.collectUnder("the repeat of a publish", func() error { return errors.Join(f.unrecorded(args...), f.exportAndCompare(next)) })
+	f.collectUnder("the repeat of a publish", meanwhile, func() error { return errors.Join(f.unrecorded(args...), f.exportAndCompare(next)) })
 }
 
-func collectUnderWarming(f *farm) {
+func collectUnderWarming(f *farm, meanwhile func()) {
 	first := f.newImage(0)
 	f.images = append(f.images, first)
 	source, remove := f.saveImage(first)
 	defer remove()
 	publish := slices.Concat([]string{"publish", "--name", firstRelease, "--warm", "--tag", tag}, source)
 	finish := f.pauseAt(f.t.Context(), "warming", f.toOrigins("--origins", publish...)...)
-	f.need("its own publish", func() error { f.outdateFirst(); return errors.Join(finish(), f.exportAndCompare(first)) })
+	f.need("its own publish", func() error { f.outdateFirst(); meanwhile(); return errors.Join(finish(), f.exportAndCompare(first)) })
 }
 
-func collectAfterRollbacks(f *farm) {
+func collectAfterRollbacks(f *farm, meanwhile func()) {
 	f.release(0)
 	f.mustChange(check.Command{Verb: "tag", Name: firstRelease, Tag: tag})
 	for _, name := range []string{"rc-good", "rc-bad"} {
 		f.mustChange(check.Command{Verb: "publish", Name: name, Tag: tag})
 	}
 	must.Pass(f.t, f.unrecorded("tag", "--back", tag, "--if", "rc-bad"))
-	f.need("a rollback", func() error { f.outdateFirst(); return f.unrecorded("tag", "--back", tag, "--if", "rc-good") })
+	f.need("a rollback", func() error { f.outdateFirst(); meanwhile(); return f.unrecorded("tag", "--back", tag, "--if", "rc-good") })
 }
 
 // collectWithoutHost has a host keep a disk while the log can take no entry. The only origin that knows of it then loses power.
-func collectWithoutHost(f *farm) {
+func collectWithoutHost(f *farm, meanwhile func()) {
 	host := f.hosts[0]
 	must.Pass(f.t, host.end(rig.Group.Stop, false))
 	closely().Until(f.t, "the host is forgotten", func() bool { return f.unrecorded("forget", host.Addr) == nil })
@@ -224,6 +237,7 @@ func collectWithoutHost(f *farm) {
 	must.Pass(f.t, host.end(rig.Group.Stop, false), f.origins[1].end(rig.Group.Kill, true), f.origins[1].launch(check.Life{}), f.origins[0].start(check.Life{}))
 	f.outdateFirst()
 	f.removeFirst()
+	meanwhile()
 	must.Pass(f.t, host.start(check.Life{}))
 	g.scan(f.t.Context(), g.disk.Sectors, 1, 512)
 	g.leave()

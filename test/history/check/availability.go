@@ -78,6 +78,8 @@ func (c *checker) owed(cmd Command) (rule string, owed bool) {
 	switch {
 	case cmd.Verb == "verify":
 		return "", true
+	case cmd.Verb == "backup":
+		return "backups of a sound farm", whole
 	case cmd.Verb == "attach" && cmd.Tag == "" && !cmd.Confirmed && c.byName[cmd.Name].exists(cmd.Span):
 		rule, owed = "attaches of names with a member down", failed(faults, c.Origins...) < len(c.Origins)
 	case cmd.Verb == "attach":

@@ -42,7 +42,6 @@ type checker struct {
 // Check applies every rule.
 func Check(r *Record) Verdict {
 	c := &checker{Record: r, Verdict: Verdict{Violations: map[Promise][]string{}, Judged: map[string]int{}}}
-	c.byName = c.outlines()
 	for _, d := range r.Disks {
 		c.contents(d)
 		c.service(d)
@@ -54,12 +53,15 @@ func Check(r *Record) Verdict {
 		c.build(b)
 	}
 	c.peers()
-	c.names()
-	c.tags()
-	c.images()
-	c.needs()
-	c.availability()
 	c.usage()
+	for _, c.Record = range r.histories() {
+		c.byName = c.outlines()
+		c.names()
+		c.tags()
+		c.images()
+		c.needs()
+		c.availability()
+	}
 	return c.Verdict
 }
 

@@ -132,7 +132,7 @@ func judge(read *Op, got Content, changes []*change) (promise Promise, why, over
 // by ten minutes without origins, by a full disk, or by a limit that the guest has written at least half of. A kept disk must refuse every write.
 func (c *checker) service(d *Disk) {
 	var written int64
-	neighbours := c.greedySpans(d.Host)
+	neighbours, waiting := c.greedySpans(d.Host), c.waitsForPublisher(d.Host)
 	for _, op := range d.Ops {
 		faults := c.faultsIn(op.Span)
 		if op.Kind == Write {
@@ -161,7 +161,7 @@ func (c *checker) service(d *Disk) {
 		case op.Kind != Read:
 		case d.Greedy:
 			c.Judged["greedy reads"]++
-		case !c.hasDeadline(d.Host, op.Span):
+		case d.Early || !c.hasDeadline(d.Host, op.Span):
 			c.Judged["reads with no deadline"]++
 		default:
 			if slices.ContainsFunc(neighbours, func(s Span) bool { return s.overlaps(op.Span) }) {
@@ -169,6 +169,9 @@ func (c *checker) service(d *Disk) {
 			}
 			if slices.ContainsFunc(faults, func(f Fault) bool { return op.Start-f.Start > time.Minute }) {
 				c.Judged["reads with a deadline, over a minute into a fault"]++
+			}
+			if slices.ContainsFunc(waiting, op.overlaps) {
+				c.Judged["reads with a deadline, beside reads that wait for a publisher"]++
 			}
 			if len(during(c.Burdens, op.Span)) > 0 {
 				c.Judged["reads with a deadline, under a burden"]++
@@ -195,6 +198,21 @@ func (c *checker) greedySpans(host string) (spans []Span) {
 	for _, d := range c.Disks {
 		if d.Greedy && d.Host == host && len(d.Ops) > 0 {
 			spans = append(spans, Span{d.Ops[0].Start, d.Ops[len(d.Ops)-1].End})
+		}
+	}
+	return spans
+}
+
+// waitsForPublisher returns the reads of early images on a host that took longer than any other read may.
+func (c *checker) waitsForPublisher(host string) (spans []Span) {
+	for _, d := range c.Disks {
+		if !d.Early || d.Host != host {
+			continue
+		}
+		for _, op := range d.Ops {
+			if op.took() > readDeadline {
+				spans = append(spans, op.Span)
+			}
 		}
 	}
 	return spans

@@ -29,6 +29,7 @@ type Record struct {
 	Commands       []Command
 	Stores         []Store
 	Repairs        []Repair
+	Restore        *Restore
 	Usage          map[string][]Usage // of machines that never restarted, at even intervals
 	Rested         map[string]int64   // the memory, once the load had ended, of those that kept compiling plans for a huge image
 	RestedFiles    map[string]int     // all the descriptors, once the load had ended, of those whose Usage leaves out open packs
@@ -55,6 +56,7 @@ type Disk struct {
 	Sectors  int
 	Limit    int64 // of its overlay, in bytes; 0 is none
 	Greedy   bool  // it asks for more at once than the deadline is promised for
+	Early    bool  // it read only while its image's upload was unfinished, and so with no deadline
 	Ops      []Op  // a write's number is its index here
 }
 
