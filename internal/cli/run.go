@@ -246,14 +246,15 @@ func (c *runCommand) runJob(e *env, disk nodeapi.Disk, file diskPath, trouble *t
 		},
 		Succeeded: func(descendants func() []process.ID) {
 			stopWatching()
-			if file != "" && c.Commit != "" { // a server that ended before the node was back would count as a guest that had lost its disk
-				_, _ = overRestart(e.ctx, e, time.Time{}, func() (*nodeapi.Disk, error) { return c.node().Disk(e.ctx, disk.VM) })
-			}
 			if e.ctx.Err() == nil { // a job that was told to stop has failed already
 				left = (&diskUsers{node: c.node(), file: file, disk: *cmp.Or(trouble.disk, &disk)}).await(e.ctx, descendants)
 			}
 		},
 	})
+	// A server that ended before the node was back would count as a guest that had lost its disk. The job has its verdict by now, so a cancel stops only the commit.
+	if file != "" && c.Commit != "" && err == nil && code == 0 {
+		_, _ = overRestart(e.ctx, e, time.Time{}, func() (*nodeapi.Disk, error) { return c.node().Disk(e.ctx, disk.VM) })
+	}
 	return code, left, err
 }
 
