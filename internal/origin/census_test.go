@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -25,6 +26,37 @@ func (r *rig) check() error {
 
 func (r *rig) awaitCheck() {
 	eventually(r.t, "the check passes", func() bool { return r.check() == nil })
+}
+
+// The check owes an upload that was under way when it began, and none that began later. Otherwise steady uploads would fail it for ever.
+func TestTheCheckOwesOnlyTheUploadsFromBeforeIt(t *testing.T) {
+	t.Parallel()
+	for _, earlier := range []bool{false, true} {
+		r := newRig(t, 2)
+		r.publish("rc", tinyImage)
+		r.awaitCheck()
+		bootable, resume, ended := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+		begin := func() {
+			go func() { ended <- r.publishEarly(0, func(store.Record, func()) { close(bootable); <-resume }) }()
+			select {
+			case <-bootable:
+			case err := <-ended:
+				ended <- err
+			}
+		}
+		end := sync.OnceValue(func() error { close(resume); return <-ended })
+		meanwhile := sync.OnceFunc(begin)
+		if earlier {
+			begin()
+			if err := r.check(); err == nil || !strings.Contains(err.Error(), "lacks rc2") {
+				t.Errorf("beside an unfinished upload, the check ended with %v", err)
+			}
+			meanwhile = func() { _ = end() } // which keeps its error
+		}
+		_, err := r.client(keys.Publisher).Check(t.Context(), func(int64, int64) { meanwhile() })
+		meanwhile()
+		must.Pass(t, end(), err)
+	}
 }
 
 // empty deletes what matches a pattern in an origin's folder.

@@ -70,6 +70,9 @@ type Stocked struct {
 	Origins []string `json:"origins"` // those that hold it
 }
 
+// Arriving reports whether the image's upload is unfinished on every origin.
+func (s Stocked) Arriving() bool { return s.Stage == Bootable && len(s.Origins) == 0 }
+
 // Overview is the farm's images, oldest first, and its tags.
 // A removed image is among them only while gc would spare it, and one origin has it and another does not.
 type Overview struct {

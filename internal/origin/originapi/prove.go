@@ -7,7 +7,9 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
+	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -30,8 +32,9 @@ type Proven struct {
 // Check lists the farm's images, and fails unless any one origin's disk could be lost with no harm.
 // Each origin reads all of its images for that. progress counts bytes, and is called by one goroutine at a time.
 func (c *Client) Check(ctx context.Context, progress func(read, total int64)) (Overview, error) {
-	if all, err := c.replaceable(ctx); err != nil { // before the long work
-		return all, err
+	before, err := c.replaceable(ctx, Overview{}) // before the long work
+	if err != nil {
+		return before, err
 	}
 	var mu sync.Mutex
 	var sum Proven
@@ -45,7 +48,7 @@ func (c *Client) Check(ctx context.Context, progress func(read, total int64)) (O
 		})
 		return last, err
 	})
-	all, err := c.replaceable(ctx) // the farm has gone on meanwhile
+	all, err := c.replaceable(ctx, before) // the farm has gone on meanwhile
 	if proofErr != nil {
 		return all, proofErr
 	}
@@ -68,12 +71,22 @@ func (c *Client) Check(ctx context.Context, progress func(read, total int64)) (O
 	return all, err
 }
 
-func (c *Client) replaceable(ctx context.Context) (Overview, error) {
-	all, silent := c.Survey(ctx, ListQuery{CatchUp: true})
-	if silent != nil {
-		return all, silent
+// uploadWait is how long a check that has read the stores still waits for the uploads from before it.
+const uploadWait = 3 * time.Second
+
+// replaceable leaves out the unfinished uploads that before does not list. In a busy farm there is always one, and its publisher has the bytes.
+func (c *Client) replaceable(ctx context.Context, before Overview) (Overview, error) {
+	for began := time.Now(); ; {
+		all, silent := c.Survey(ctx, ListQuery{CatchUp: true})
+		if silent != nil {
+			return all, silent
+		}
+		owed := all
+		owed.Images = slices.DeleteFunc(slices.Clone(all.Images), func(s catalog.Stocked) bool { return s.Arriving() && !before.Keeps(s.Name) })
+		if !slices.ContainsFunc(owed.Images, catalog.Stocked.Arriving) || time.Since(began) > uploadWait || !retry.Sleep(ctx, uploadWait/20) {
+			return all, owed.Replaceable()
+		}
 	}
-	return all, all.Replaceable()
 }
 
 // shortfall lists what an origin lacks. It leaves out the images that gc may have freed meanwhile,
