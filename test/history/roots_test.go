@@ -221,7 +221,11 @@ func collectAfterRollbacks(f *farm, meanwhile func()) {
 		f.mustChange(check.Command{Verb: "publish", Name: name, Tag: tag})
 	}
 	must.Pass(f.t, f.unrecorded("tag", "--back", tag, "--if", "rc-bad"))
-	f.need("a rollback", func() error { f.outdateFirst(); meanwhile(); return f.unrecorded("tag", "--back", tag, "--if", "rc-good") })
+	f.need("a rollback", func() error {
+		f.outdateFirst()
+		meanwhile()
+		return f.unrecorded("tag", "--back", tag, "--if", "rc-good")
+	})
 }
 
 // collectWithoutHost has a host keep a disk while the log can take no entry. The only origin that knows of it then loses power.
