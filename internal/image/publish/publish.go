@@ -153,7 +153,11 @@ func Run(ctx context.Context, c Config) (store.Record, error) {
 	}
 	maker := newPieceMaker(to, cmp.Or(c.Codec, piece.Libzstd), bound)
 	r.Libzstd, r.Codec = maker.codec == piece.Libzstd && piece.HasLibzstd, codecNames[maker.codec]
-	r.Digest, r.Size, err = encode(ctx, in, maker, c.Progress)
+	if c.Patch == nil && maker.mustRetrace(ctx) {
+		r.Digest, r.Size, err = retrace(ctx, in, maker, c.Progress)
+	} else {
+		r.Digest, r.Size, err = encode(ctx, in, maker, c.Progress)
+	}
 	if err != nil {
 		return store.Record{}, err
 	}

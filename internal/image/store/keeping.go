@@ -155,6 +155,12 @@ func (f *KeepingFinder) Close() {
 	}
 }
 
+// IsKept reports whether a publisher that still runs has called KeepingFinder.Keep for an image.
+func (s *Store) IsKept(digest piece.Name) (kept bool, err error) {
+	err = s.readKeepFiles(func(key) {}, func(image piece.Name) { kept = kept || image == digest })
+	return kept, err
+}
+
 // readKeepFiles visits the pieces and the images that publishers in other processes rely on.
 func (s *Store) readKeepFiles(visitPiece func(key), visitImage func(piece.Name)) error {
 	const pieceBytes, imageBytes = 1 + len(key{}), 1 + len(piece.Name{})

@@ -86,12 +86,17 @@ func (s *State) replaced(rule Retention) (old []store.Record) {
 		case !strings.HasPrefix(record.Name, rule.Prefix) || record.Seq > rule.Newest:
 		case name.supersededBy(newer[record.Commit], rule.KeepLast):
 			old = append(old, record)
-		case !slices.Contains(rule.Lacking, record.Name) && name.stage() == Safe:
+		case !slices.Contains(rule.Lacking, record.Name) && name.stage() == Safe && !s.isAside(record):
 			newer[record.Commit] = append(newer[record.Commit], name)
 		}
 	}
 	slices.Reverse(old)
 	return old
+}
+
+// isAside reports whether an image has lost its name to another. Nobody has released it, so it replaces none.
+func (s *State) isAside(record store.Record) bool {
+	return s.upgraded() && strings.HasSuffix(record.Name, Aside(store.Record{Digest: record.Digest}).Name)
 }
 
 // supersededBy reports whether enough of the images that were bound after this one are surely newer.
