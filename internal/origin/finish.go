@@ -51,7 +51,7 @@ func (o *Origin) finishPublishes() {
 func (o *Origin) finish(record store.Record) error {
 	pending := o.catalog.Pending(record.Name)
 	if pending == nil && o.catalog.Holds(record.Name) {
-		return o.keepPromises(record, false)
+		return o.finishTagging(record)
 	} else if pending == nil {
 		err := o.readWhole(record)
 		if err == nil {
@@ -71,6 +71,16 @@ func (o *Origin) finish(record store.Record) error {
 	}
 	if o.countRereaders(record.Name) < min(pending.Rereaders, o.catalog.Summary().Origins) {
 		return nil
+	}
+	return o.keepPromises(record, false)
+}
+
+// finishTagging reads even a safe image before its tags move, since the publish may have been a repair that was cut off.
+func (o *Origin) finishTagging(record store.Record) error {
+	if err := o.confirm(o.ctx); err != nil { // With no majority, the reading would be repeated in vain.
+		return err
+	} else if err := o.readWhole(record); err != nil {
+		return err
 	}
 	return o.keepPromises(record, false)
 }

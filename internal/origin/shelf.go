@@ -155,8 +155,14 @@ func (o *Origin) adopt(ctx context.Context, command catalog.Command) error {
 	return cmp.Or(err, outcome.Err())
 }
 
-// setAside keeps an image whose name means something else under a name of its own.
+// setAside keeps an image whose name means something else under a name of its own. It waits for a publisher that still runs,
+// since that withdraws its record before it reports the refusal.
 func (o *Origin) setAside(ctx context.Context, record store.Record) error {
+	if awaited, err := o.store.IsKept(record.Digest); err != nil || awaited {
+		return err
+	} else if err := o.look(); err != nil || !o.catalog.HoldsDigest(record.Name, record.Digest) {
+		return err
+	}
 	aside := catalog.Aside(record)
 	_, err := o.catalog.Image(aside.Name)
 	if errors.Is(err, store.ErrNotFound) {

@@ -59,11 +59,14 @@ func (o *Origin) finishWarming(record store.Record, asked *atomic.Bool) {
 			continue
 		}
 		warming, err := originapi.WarmAsOrigin(o.ctx, record, func(originapi.Warming) bool { return waits() }, o.roster.Warm, maps.Collect(o.others))
-		if err == nil && warming.Succeeded() {
-			_ = o.keepPromises(record, true) // the origin's health tells why the log takes no entry
-		} else if err == nil && waits() {
+		if err != nil || !waits() {
+			continue
+		} else if !warming.Succeeded() {
 			o.log.Warn("a release's tags wait for hosts that have failed to warm it", "image", record.Name, "warm", warming.Warm, "failed", len(warming.Failed))
-			failed, pause = time.Now(), min(2*pause, originapi.WarmTimeout)
+		} else if o.readWhole(record) == nil { // The hosts may have pieces that the store has lost.
+			_ = o.keepPromises(record, true) // the origin's health tells why the log takes no entry
+			continue
 		}
+		failed, pause = time.Now(), min(2*pause, originapi.WarmTimeout)
 	}
 }

@@ -3,11 +3,13 @@ package publish
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
+	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs"
 )
 
@@ -31,6 +33,7 @@ type Catalogue interface {
 	// Propose says why a record's name is not free, or returns the record to write, and whether that is the catalogue's own.
 	Propose(store.Record) (_ store.Record, agreed bool, _ error)
 	// Await returns a record that has been written as the farm has bound it, or says why it has not.
+	// With a refusal, it returns the record under which the farm would keep the image.
 	Await(context.Context, store.Record) (store.Record, error)
 }
 
@@ -141,11 +144,28 @@ func (l *local) Finish(ctx context.Context, r store.Record) (store.Record, error
 		return store.Record{}, err
 	}
 	_ = l.store.Reserve(ctx) // the disk may be full before an origin first starts on it
-	r, err = l.bind(ctx, r)
+	return l.propose(ctx, r)
+}
+
+// propose withdraws a record that the farm refuses, since a failure must share nothing. One that an earlier publish has written stays.
+func (l *local) propose(ctx context.Context, r store.Record) (store.Record, error) {
+	l.Keep(r.Digest) // Until Close, the origin gives the image no other name.
+	_, earlier := l.store.Image(r.Name)
+	r, err := l.bind(ctx, r)
 	if err != nil {
 		return r, err
 	}
-	return l.names.Await(ctx, r)
+	bound, refusal := l.names.Await(ctx, r)
+	if refusal == nil || retry.Worthwhile(refusal) {
+		return bound, refusal
+	}
+	kept := fmt.Errorf("%w; the farm keeps these bytes as %s", refusal, bound.Name)
+	if !errors.Is(earlier, store.ErrNotFound) {
+		return r, kept
+	} else if err := l.store.Drop(context.WithoutCancel(ctx), r.Name); err != nil {
+		return r, retry.Later(errors.Join(kept, err))
+	}
+	return r, refusal
 }
 
 func (l *local) checkName(ctx context.Context, r store.Record) error {

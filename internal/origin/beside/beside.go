@@ -148,8 +148,10 @@ func (f Folder) Await(ctx context.Context, record store.Record) (store.Record, e
 			return record, nil
 		} else if err == nil {
 			bound, err := s.Admit(record)
-			if _, unbound := s.Image(record.Name); err != nil {
-				return record, fmt.Errorf("%w; the farm keeps these bytes as %s", err, catalog.Aside(record).Name)
+			if known, _ := s.Readable(record.Name, "", true); err != nil && known.Digest == record.Digest {
+				return record, retry.Later(fmt.Errorf("%w: %s had these bytes, and has been removed", originapi.ErrUnknown, record.Name))
+			} else if _, unbound := s.Image(record.Name); err != nil {
+				return catalog.Aside(record), err
 			} else if unbound == nil {
 				return s.WithProvenance(bound), nil
 			}

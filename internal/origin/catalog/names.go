@@ -135,12 +135,17 @@ func (s *State) lookUpToBind(word string) (store.Record, error) {
 	record, err := s.lookUp(word)
 	if !errors.Is(err, store.ErrNotFound) {
 		return record, err
-	} else if len(s.Tags[word]) > 0 {
+	} else if s.isTag(word) {
 		return record, tagTaken(word)
 	} else if full := s.checkRoom(0); full != nil {
 		return record, full
 	}
 	return record, err
+}
+
+// isTag reports whether a word has been a tag, or is promised as one.
+func (s *State) isTag(word string) bool {
+	return len(s.Tags[word]) > 0 || s.upgraded() && s.isPromised(word)
 }
 
 // lookUp finds the live image that a name or a tag means.

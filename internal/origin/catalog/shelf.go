@@ -55,7 +55,7 @@ func (c *Catalog) Strays() (proposed, conflicting []store.Record) {
 	for key, record := range c.held {
 		switch name, known := c.state.Names[key]; {
 		case known && name.means(record):
-		case known || len(c.state.Tags[key]) > 0:
+		case known || c.state.isTag(key):
 			conflicting = append(conflicting, record)
 		default:
 			proposed = append(proposed, record)

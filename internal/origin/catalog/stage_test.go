@@ -146,7 +146,12 @@ func TestRetentionSparesAnImageThatIsStillToGetATag(t *testing.T) {
 func TestAPendingTagThatHasBecomeANameIsPassedOver(t *testing.T) {
 	f := newFarm(t)
 	second := f.bootable("new", "word", "latest")["an origin"]
+	if err := f.log(f.begin(binding("word"))).Err(); !errors.Is(err, store.ErrTaken) {
+		t.Errorf("binding a promised tag's word gives %v", err)
+	}
+	f.state.Format = 0 // whose rules allow it
 	f.do(binding("word"))
+	f.state.Format = Format
 	f.do(second)
 	f.expectTag("word", "word")
 	f.expectTag("latest", "new")

@@ -7,8 +7,9 @@
 ip link set lo up || exit 2
 PORT=21420
 . "$(dirname "$0")/../farm.bash"
-farm $A; origin A; pub rc0 --tag latest; SIZE=32M pub rc1; stop A
-find sA/packs -type f -newer rc1.raw -delete; origin A
+farm $A; origin A; pub rc0 --tag latest; ls sA/packs >old; SIZE=32M pub rc1; stop A
+find sA/packs -type f | grep -vFf old | xargs rm || broken "deleting the packs"
+origin A
 tc qdisc add dev lo root tbf rate 8mbit burst 128k latency 50ms || broken tc
 "$SB" publish rc1.raw --format raw --name rc1 --early --tag latest >publish.log 2>&1 & PID[P]=$!
 await 60 grep -q '^bootable' publish.log || broken "rc1 is not bootable"
