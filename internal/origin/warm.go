@@ -61,7 +61,8 @@ func (o *Origin) finishWarming(record store.Record, asked *atomic.Bool) {
 		warming, err := originapi.WarmAsOrigin(o.ctx, record, func(originapi.Warming) bool { return waits() }, o.roster.Warm, maps.Collect(o.others))
 		if err != nil || !waits() {
 			continue
-		} else if !warming.Succeeded() {
+		}
+		if !warming.Succeeded() {
 			o.log.Warn("a release's tags wait for hosts that have failed to warm it", "image", record.Name, "warm", warming.Warm, "failed", len(warming.Failed))
 		} else if o.readWhole(record) == nil { // The hosts may have pieces that the store has lost.
 			_ = o.keepPromises(record, true) // the origin's health tells why the log takes no entry

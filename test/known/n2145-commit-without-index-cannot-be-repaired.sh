@@ -4,7 +4,10 @@
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
 PORT=21450
 . "$(dirname "$0")/farm.bash"
-farm $A; origin A; node 1; pub base; ls sA/packs >old; head -c 2M /dev/urandom >change
+# The bytes are fixed, since with some the commit happens to be cut as a whole disk is.
+noise() { python3 -c 'import hashlib, sys; sys.stdout.buffer.write(hashlib.shake_128(sys.argv[1].encode()).digest(int(sys.argv[2]) << 20))' "$@" >"$1"; }
+noise base.raw 4; noise change 2
+farm $A; origin A; node 1; pub base; ls sA/packs >old
 uri=$("$SB" attach base --vm job --data n1) && qemu-io -f raw -c 'write -s change 1M 2M' "$uri" >/dev/null || broken "the guest's write"
 if [ "$CONTROL" = 1 ]; then
   qemu-img convert -f raw -O raw "$uri" golden.raw && pub golden
