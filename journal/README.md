@@ -302,6 +302,7 @@ current figures. [testing/](testing) has the other testers' reports, with the le
 | [testing/standalone-and-data-path](testing/standalone-and-data-path.md) | Six faults of standalone runs, exports, files and an example, and what held for the pool of workers and for publishing. |
 | [testing/stages-and-changes](testing/stages-and-changes.md) | Six faults of staged publishes, `--base`, `verify` and `--wait`, and what held for overlays and reflink copies. |
 | [testing/costs-and-gaps](testing/costs-and-gaps.md) | What the fixes of 0.4.0 cost together. |
+| [testing/core-record-0.6.0](testing/core-record-0.6.0.md) | A record under 392 faults held, and a reading of the catalogue found six bugs |
 | [testing/core-record-0.5.0](testing/core-record-0.5.0.md), [clients and connectors](testing/clients-and-connectors-0.5.0.md), [operator](testing/operator-0.5.0.md) | 26 new faults in 0.5.0, and what held. |
 | [testing/clients-and-connectors-0.6.0](testing/clients-and-connectors-0.6.0.md) | 14 faults of jobs, files and the libvirt hook, and what held. |
 | [testing/fixes-of-jobs](testing/fixes-of-jobs.md), [gc and tags](testing/fixes-of-gc-and-tags.md), [the log](testing/fixes-of-the-log.md) | 19 faults in and beside those fixes, and what held. |
