@@ -171,6 +171,17 @@ func TestALoneOriginHasTheTombstoneWhenItAnswers(t *testing.T) {
 	}
 }
 
+func TestALoneOriginHasMarkedItsFolderWhenItAnswersTheFirstChange(t *testing.T) {
+	t.Parallel()
+	for range 3 { // The timer cannot come in between each time.
+		r := newRig(t, 1)
+		r.publish("rc", tinyImage)
+		if s := r.origins[0]; !catalog.Marked(s.disk, s.dir) {
+			t.Fatal("the loss of its log would look like a new farm")
+		}
+	}
+}
+
 func TestAMistypedNameIsNotFoundWhileAnOriginIsDown(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2)
