@@ -35,7 +35,7 @@ func (c *farmCommand) Run(e *env) error {
 	if err != nil {
 		return err
 	}
-	if ring, err := keys.Load(c.Farm.Key); err == nil && seen.Health.Key.Also != "" && ring.Trust() != seen.Health.Key {
+	if ring, err := keys.Load(c.Farm.Key); err == nil && seen.Health.Key != (keys.Trust{}) && ring.Trust() != seen.Health.Key {
 		e.log.Warn("this command's key is at another step of the rotation than the origin's", "own", ring.Trust(), "origin", seen.Health.Key)
 	}
 	if c.VM == "" {

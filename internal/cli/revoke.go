@@ -31,14 +31,14 @@ func (c *revokeCommand) Run(e *env) error {
 	defer client.Close()
 	if c.List {
 		names, err := client.RevokedNames(e.ctx)
-		if err != nil {
+		if names == nil {
 			return err
 		}
-		return e.print(names, func(w io.Writer) {
+		return errors.Join(err, e.print(names, func(w io.Writer) {
 			for _, name := range names {
 				fmt.Fprintln(w, name)
 			}
-		})
+		}))
 	}
 	done, err := client.Revoke(e.ctx, c.Label, c.Force)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -221,12 +222,15 @@ func (o *Origin) callCouncil(ctx context.Context, member string, message []byte)
 func (o *Origin) describeKeyUse(r *http.Request, name string) (originapi.KeyUse, error) {
 	o.awaitHosts(r.Context()) // or a key that every host uses would look unused after a restart
 	ring := o.peers.ring
-	use := originapi.KeyUse{Self: o.farm.Status().Self, Members: o.otherMembers(), Key: ring.Standing().Name, Farms: ring.Info().Trusts}
+	status := o.farm.Status()
+	use := originapi.KeyUse{Self: status.Self, Waking: !status.Awake, Members: o.otherMembers(), Key: ring.Standing().Name, Farms: ring.Info().Trusts}
 	o.keyBook.mu.Lock()
 	use.Seen, use.MemberKeys, use.Revocations = o.keyBook.seen, o.keyBook.members, o.keyBook.saved
 	o.keyBook.mu.Unlock()
 	sum := ring.RevocationSum() // read last, so that it covers all that is saved
+	unlisted := o.expectedHosts()
 	for _, host := range o.roster.Hosts() {
+		delete(unlisted, host.Addr)
 		if !host.Down {
 			use.Hosts++
 		}
@@ -240,5 +244,17 @@ func (o *Origin) describeKeyUse(r *http.Request, name string) (originapi.KeyUse,
 			use.Unaware = append(use.Unaware, host.Addr)
 		}
 	}
+	use.Missing = slices.AppendSeq(use.Missing, maps.Keys(unlisted))
 	return use, nil
+}
+
+// expectedHosts has the addresses of the hosts that should call this member. The roster has only those that lately did.
+func (o *Origin) expectedHosts() map[string]bool {
+	addrs := map[string]bool{}
+	for _, host := range o.catalog.Hosts() {
+		if !o.witness && !host.HasLeft() && originapi.CheckAddress(host.Addr) == nil {
+			addrs[host.Addr] = true
+		}
+	}
+	return addrs
 }

@@ -126,6 +126,8 @@ func checkFolders(dir, out, reuse string) error {
 		return err
 	} else if isWithin(filepath.Dir(out), dir) {
 		return fmt.Errorf("%s is inside the store, so it would be lost with it: name a folder elsewhere", out)
+	} else if catalog.IsWitness(vfs.OS, dir) {
+		return fmt.Errorf("%s is a witness's folder, which has no images: back up an origin's store", dir)
 	} else if sameFolder(reuse, dir) {
 		return errors.New("--reuse is the store itself, so no pack would be copied: give an earlier backup, or leave it out")
 	} else if err := store.CheckExists(vfs.OS, dir); err != nil || reuse == "" {

@@ -128,6 +128,8 @@ func (f Folder) owed(st *store.Store) (debts, error) {
 			d.removed = append(d.removed, record.Digest)
 		}
 		return d, err
+	} else if catalog.IsWitness(f.FS, f.Dir) { // It has only the log, and would not start on a folder with images.
+		return d, err
 	}
 	s.Shelve(records)
 	_, committed := s.Live()

@@ -112,6 +112,7 @@ func TestWhatKeepLastSpares(t *testing.T) {
 	}
 	f.do(binding("untagged", "deleted"))
 	f.do(tagging("", "deleted"))
+	f.state.Clock += undoTime
 	for _, name := range []string{"used", "plain"} {
 		f.do(binding(name))
 	}

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"slices"
+	"time"
 
 	"swarmboot/internal/image/store"
 )
@@ -25,6 +26,8 @@ type Turn struct {
 	Newest uint64 `json:"newest,omitempty"`
 	// Unanswered is the decision of a rollback that named no image, and whose operator may not have its result.
 	Unanswered uint64 `json:"unanswered,omitempty"`
+	// UndoUntil is the farm's Clock until which gc spares the tag's images, although it has been deleted.
+	UndoUntil time.Duration `json:"undo_until,omitempty"`
 }
 
 // turn changes a tag's Turn. The rules of 0.5.0 keep none.

@@ -30,10 +30,10 @@ func (s *State) roots(reading []piece.Name, keepTagged int) roots {
 			r.tagged[key] = true
 		}
 	}
-	for _, moves := range s.Tags {
+	for tag, moves := range s.Tags {
 		r.tagged[moves.Image()] = true
 		var earlier []string
-		if moves.Image() != "" || s.upgraded() && moves.unsettled() {
+		if moves.Image() != "" || s.Clock < s.Turns[tag].UndoUntil || s.upgraded() && moves.unsettled() {
 			earlier = moves.earlier(keepTagged)
 			if s.upgraded() {
 				earlier = append(earlier, moves.waysBack(keepTagged)...)

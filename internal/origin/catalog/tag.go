@@ -14,6 +14,8 @@ const (
 	keptMoves = 1000
 	// spareMoves are beyond maxEntries, so that a full farm can still roll back and delete its tags.
 	spareMoves = 10_000
+	// undoTime is how long a tag's deletion can surely be undone. It must end, or a tag for each branch would fill the store.
+	undoTime = 7 * 24 * time.Hour
 )
 
 // Tag is the latest moves of a tag, the oldest first.
@@ -136,6 +138,9 @@ func (s *State) checkTag(tag, image string) error {
 func (s *State) move(tag string, move Move) Tagged {
 	done := Tagged{Tag: tag, Was: s.Tags[tag].Image()}
 	s.voidCommands(tag)
+	if move.Image == "" && done.Was != "" {
+		s.turn(tag, func(t *Turn) { t.UndoUntil = s.Clock + undoTime })
+	}
 	if s.upgraded() && len(s.Tags[tag]) > 0 && move.Image == done.Was {
 		s.repeat(tag, move)
 	} else {

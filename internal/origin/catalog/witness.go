@@ -12,16 +12,22 @@ const witnessFile = "witness"
 
 // NoteWitness records whether a folder is a witness's. A disk that takes no write must not stop a member, so it may fail silently.
 func NoteWitness(disk vfs.FS, dir string, witness bool) {
-	if path, noted := filepath.Join(dir, witnessFile), CheckTakesImages(disk, dir) != nil; witness && !noted {
+	if path, noted := filepath.Join(dir, witnessFile), IsWitness(disk, dir); witness && !noted {
 		_ = vfs.ReplaceFile(disk, path, nil, 0o644)
 	} else if noted && !witness {
 		_ = disk.Remove(path)
 	}
 }
 
+// IsWitness reports whether a folder is a witness's.
+func IsWitness(disk vfs.FS, dir string) bool {
+	_, err := disk.Stat(filepath.Join(dir, witnessFile))
+	return err == nil
+}
+
 // CheckTakesImages fails for a witness's folder.
 func CheckTakesImages(disk vfs.FS, dir string) error {
-	if _, err := disk.Stat(filepath.Join(dir, witnessFile)); err == nil {
+	if IsWitness(disk, dir) {
 		return fmt.Errorf("%s is a witness's folder, and a witness holds no images: publish into an origin's store", dir)
 	}
 	return nil

@@ -29,10 +29,10 @@ func (s Service) Sentence() string {
 	}[s]
 }
 
-// Service is the best that any origin gives, since commands and hosts try them all.
+// Service is the best that any origin gives, since commands and hosts try them all. One that cannot say may give any.
 func (v View) Service() Service {
-	for _, s := range []Service{Changes, Tags, Names} {
-		if slices.ContainsFunc(v.Origins, func(o Origin) bool { return o.Works == s }) {
+	for _, s := range []Service{Changes, "", Tags, Names} {
+		if slices.ContainsFunc(v.Origins, func(o Origin) bool { return o.Up && o.Works == s }) {
 			return s
 		}
 	}

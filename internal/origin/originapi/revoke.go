@@ -48,8 +48,10 @@ type KeyUse struct {
 	Hosts       int               `json:"hosts"`          // that are checked in
 	Users       []string          `json:"users"`          // those of them that have such a key
 	Unaware     []string          `json:"unaware"`        // those of the rest that have yet to confirm its revocations
-	// Missing hosts have lately gone down without confirming them. One that is only cut off from the origins still serves peers.
+	// Missing hosts are down, and are not known to have them. One that is only cut off from the origins still serves peers.
 	Missing []string `json:"missing"`
+	// Waking means that it has yet to catch up, so its disk may be an old one.
+	Waking bool `json:"waking,omitempty"`
 }
 
 func (u KeyUse) saved(v keys.Revocation) bool {
@@ -133,7 +135,7 @@ type Revoked struct {
 	Members []string `json:"members"`  // the origins and witnesses that refuse the key, and have saved that
 	Hosts   int      `json:"hosts"`    // that have confirmed it
 	ShutOut []string `json:"shut_out"` // the hosts and members that were using the key
-	// Unconfirmed has the other members, and the other hosts in the roster.
+	// Unconfirmed has the other members, and the farm's other hosts.
 	Unconfirmed []string `json:"unconfirmed"`
 }
 
@@ -217,10 +219,28 @@ func (c *Client) deliver(ctx context.Context, member string, v keys.Revocation) 
 	}
 }
 
-// RevokedNames lists the names that any member refuses.
+// RevokedNames lists the names that any member refuses. If the list may be incomplete, it comes with an error.
 func (c *Client) RevokedNames(ctx context.Context) ([]string, error) {
 	_, survey, err := c.surveyKeys(ctx, "")
-	return survey.union(KeyUse.revokedNames), err
+	if err != nil {
+		return nil, err
+	}
+	return survey.union(KeyUse.revokedNames), survey.checkComplete()
+}
+
+// checkComplete fails if a silent member may have the last copy of a confirmed revocation.
+func (s keySurvey) checkComplete() error {
+	silent, waking := s.union(func(u KeyUse) []string { return u.Members }), 0
+	for addr, use := range s {
+		silent = slices.DeleteFunc(silent, func(member string) bool { return member == addr || member == use.Self })
+		if use.Waking {
+			waking++
+		}
+	}
+	if len(silent) == 0 || len(silent)+waking < durableCopies {
+		return nil
+	}
+	return retry.Later(fmt.Errorf("the list may be incomplete, with no answer from %s", strings.Join(silent, ", ")))
 }
 
 func (u KeyUse) revokedNames() (names []string) {

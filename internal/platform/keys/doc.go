@@ -15,8 +15,8 @@
 //
 // A farm's key revokes only the keys that it issued. A revocation needs one origin and no majority, because every daemon keeps all
 // revocations and passes them on. So one host is enough to teach a farm that is restored from older backups. The command succeeds once two
-// members have saved the revocation, or the only one. It then names the members and hosts that have not confirmed it after 5 s, except
-// hosts that have been missing for over five minutes.
+// members have saved the revocation, or the only one. It then names the members and hosts that have not confirmed it after 5 s.
+// A list of revocations is complete if every member answers, or if all but one do and none of them has yet to catch up.
 //
 // Unless it is forced, the command refuses a label that an origin or a witness uses, or may use if it is down. It also refuses one that
 // several hosts use if they are over half of those that are up, and one that has never called the farm, which is probably mistyped.

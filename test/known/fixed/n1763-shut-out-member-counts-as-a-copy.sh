@@ -15,6 +15,6 @@ if ! "$SB" revoke leaked --force >said 2>&1; then
   await 30 "$SB" revoke leaked --force || wrong "revoke fails with all members up"
 fi
 stop "${!PID[@]}"; rm -r sA; witnessed $A $B
-"$SB" revoke --list --origins "$V" >said 2>&1 || broken "$(cat said)"
+exits 75 revoke --list --origins "$V" # it prints what the witness alone has
 grep -qx leaked said || wrong "revoke exited 0, and with one disk lost, only the member that it shut out knows of it"
 right "the witness has the revocation"
