@@ -146,6 +146,9 @@ func (p diskPath) link(ctx context.Context, disk nodeapi.Disk, vhostUser bool) (
 	return linked, nil
 }
 
+// endsWithUs is the argument of a job's own file server.
+func endsWithUs() string { return fmt.Sprint("--ends-with=", os.Getpid()) }
+
 // serveFiles starts the processes that serve a VM's disks as files, unless some do already. They end with the disk, or through stop.
 func (f *diskFlags) serveFiles(ctx context.Context, path diskPath, disk nodeapi.Disk) (stop func(), _ error) {
 	owner, err := f.fileOwner(ctx)
@@ -158,7 +161,7 @@ func (f *diskFlags) serveFiles(ctx context.Context, path diskPath, disk nodeapi.
 	}
 	server := fileProcess(holdFilesVerb, "--config="+os.DevNull, "--data="+data)
 	if f.forJob {
-		server.Args = append(server.Args, fmt.Sprint("--ends-with=", os.Getpid()))
+		server.Args = append(server.Args, endsWithUs())
 	}
 	server.Args = append(server.Args, "--", disk.VM)
 	served := true
