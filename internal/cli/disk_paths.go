@@ -15,10 +15,12 @@ import (
 	"time"
 
 	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/node/clients"
 	"swarmboot/internal/node/diskpath"
 	"swarmboot/internal/node/hypervisor"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/process"
+	"swarmboot/internal/platform/retry"
 )
 
 // diskPath is the resolved value of --socket or --file. It is "" without either.
@@ -149,6 +151,8 @@ func (p diskPath) link(ctx context.Context, disk nodeapi.Disk, vhostUser bool) (
 // endsWithUs is the argument of a job's own file server.
 func endsWithUs() string { return fmt.Sprint("--ends-with=", os.Getpid()) }
 
+func isOwnFileServer(id process.ID) bool { return slices.Contains(id.Arguments(), endsWithUs()) }
+
 // serveFiles starts the processes that serve a VM's disks as files, unless some do already. They end with the disk, or through stop.
 func (f *diskFlags) serveFiles(ctx context.Context, path diskPath, disk nodeapi.Disk) (stop func(), _ error) {
 	owner, err := f.fileOwner(ctx)
@@ -184,13 +188,27 @@ func (f *diskFlags) serveFiles(ctx context.Context, path diskPath, disk nodeapi.
 	if err := server.Start(); err != nil {
 		return nil, err
 	}
-	stop = func() { _, _ = syscall.Kill(-server.Process.Pid, syscall.SIGTERM), server.Wait() } // they may have ended with the disk
+	end := func() { _, _ = syscall.Kill(-server.Process.Pid, syscall.SIGTERM), server.Wait() } // they may have ended with the disk
 	said, _ := io.ReadAll(output)                                                              // a failure cuts the last word off
 	if !bytes.HasSuffix(said, []byte(filesReady)) {
-		stop()
+		end()
 		return nil, fmt.Errorf("serving the disk as a file: %s", bytes.TrimSpace(said))
 	}
-	return stop, nil
+	return func() { f.awaitSignOff(ctx, path, disk); end() }, nil
+}
+
+// awaitSignOff lets the server of a job's closed files hang up on a node that answers. After a restart of the node it must first
+// come back, or it would count as a guest that had lost its disk.
+func (f *diskFlags) awaitSignOff(ctx context.Context, path diskPath, disk nodeapi.Disk) {
+	isListed := func() bool {
+		ctx, cancel := context.WithTimeout(ctx, leftoverTimeout)
+		defer cancel()
+		now, _ := f.node().Disk(ctx, disk.VM) // the job's end waits for a node that is away
+		return now != nil && now.Refused == "" && slices.ContainsFunc(now.Processes, func(c clients.Client) bool { return isOwnFileServer(process.Of(c.PID)) })
+	}
+	for end, again := time.Now().Add(nodeapi.Timeout), true; again; {
+		again = isListed() && !path.isOpen(disk) && time.Now().Before(end) && retry.Sleep(ctx, leftoverPoll)
+	}
 }
 
 // removeFiles takes away the files of a disk that has been deleted or kept, also if their server has died or the host has restarted.

@@ -167,8 +167,7 @@ func (u *diskUsers) isJobs(c clients.Client, descendants []process.ID) bool {
 		return false
 	case isFileServer(id): // it stands for whoever has the file open, so its own age and parent say nothing
 		// The node may not have seen it hang up yet, so the job's own is taken at its word.
-		own := slices.Contains(id.Arguments(), endsWithUs())
-		return c.MayWrite() && (u.fresh && !own || cmp.Or(u.file, diskPath(u.disk.File)).isOpen(u.disk)) || anyLives()
+		return c.MayWrite() && (u.fresh && !isOwnFileServer(id) || cmp.Or(u.file, diskPath(u.disk.File)).isOpen(u.disk)) || anyLives()
 	default:
 		return slices.ContainsFunc(descendants, id.Is) || c.MayBeGuestOf(process.Of(os.Getpid()))
 	}

@@ -18,6 +18,10 @@ Without the node, `run` went by the clients that it had last seen. It also ended
 The server gives its number of opens through `statfs`, and `run` goes by that while the node is away. Under `--commit`, `run`
 first waits for the node, so the server signs off.
 
+The first fix still believed a node that answered. Under load, one more job failed so, just after a restart of the node. Now a job's
+own server counts only while a file is open, and `run` waits for it to sign off before ending it. No script holds that moment.
+The first fix also caused N2222.
+
 ## Test
 
 `test/known/fixed/n2161-*.sh`, which fails without the fix.
