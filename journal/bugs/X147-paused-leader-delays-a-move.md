@@ -14,7 +14,10 @@ The command had already chosen that origin, and waited the 7 s in which pings fi
 
 ## Fix
 
-After 1 s the move also goes to the next origin. The log makes it once. The benchmark was not run again.
+After 1 s the move also goes to the next origin. The log makes it once.
+
+The benchmark was run again at a tenth of its size, on three cores: 100 hosts and 1,600 lookups. In five runs with the leader paused, the slowest move took 1.3 to 2.7 s, and no lookup was stale or failed.
+Each run had only one or two moves, so the test below is the better evidence.
 
 ## Cost
 

@@ -11,3 +11,5 @@ Both tests keep their 2 s, and CI gives them 16 cores.
 
 `TestAnEmptyOriginWithNoPeersHeedsAHostOfSeveral` waits until its origin has founded a log. That is the state which it means to test, since only then could the origin bind the name again.
 No assertion changed. The one failure's cause is still unproven.
+
+A first publish was also once reported to find no majority within 4 s on starved cores. That did not repeat in 904 new farms of three, run 24 at once on three cores, so the limit is unchanged.
