@@ -11,3 +11,5 @@
 Under that load the first still failed 5 of 8 runs, as it had 5 of 7 before. The second passed none, and the third 7 of 8, with the last cut off by another's panic. The errors were now pings, handshakes and
 majorities that missed their limits of a few seconds. A process with an eighth of a core, under the race detector, looks dead to its peers. Those limits are the product's, so they stay.
 No script shows this, since it takes such a load.
+
+On five cores that two runs of the history check were also using, each of the three passed 3 of 3 times under the race detector, in up to 60 s. That batch's limit of 150 s cut a fourth round off.
