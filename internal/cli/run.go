@@ -247,7 +247,7 @@ func (c *runCommand) runJob(e *env, disk nodeapi.Disk, file diskPath, trouble *t
 		Succeeded: func(descendants func() []process.ID) {
 			stopWatching()
 			if e.ctx.Err() == nil { // a job that was told to stop has failed already
-				left = (&diskUsers{node: c.node(), file: file, disk: *cmp.Or(trouble.disk, &disk)}).await(e.ctx, descendants)
+				left = (&diskUsers{node: c.node(), commits: c.Commit != "", file: file, disk: *cmp.Or(trouble.disk, &disk)}).await(e.ctx, descendants)
 			}
 		},
 	})

@@ -28,4 +28,4 @@ both fell in one tick. It now starts later, as libvirt's does.
 
 ## Cost
 
-While the node is down, a job in a container takes 15 s longer to end.
+While the node is down, a job in a container takes 15 s longer to end. One with `--commit` does not wait there, for the reason of N2222.
