@@ -227,11 +227,32 @@ func (s *Store) Losses() uint64 {
 
 // Lacks reads some pieces from the device, and says which have no sound copy.
 func (s *Store) Lacks(ctx context.Context, refs []piece.Ref) ([]bool, error) {
-	t, err := s.refresh()
-	if err != nil {
-		return nil, err
+	for tries := 1; ; tries++ {
+		t, err := s.refresh()
+		if err != nil {
+			return nil, err
+		}
+		lacks, err := s.inspect(t).lacks(ctx, keysOf(refs))
+		if err != nil || tries == maxChases || !s.anyMoved(t, chosen(refs, lacks)) {
+			return lacks, err
+		}
 	}
-	return s.inspect(t).lacks(ctx, keysOf(refs))
+}
+
+// anyMoved reports whether a table has one of some pieces in a pack that gc has deleted since.
+func (s *Store) anyMoved(t *table, refs []piece.Ref) bool {
+	looked := map[uint32]bool{}
+	for _, ref := range refs {
+		for _, e := range t.entries.find(keyOf(ref.Name)) {
+			if looked[e.pack] {
+				continue
+			} else if _, err := s.fs.Stat(t.packs[e.pack].path); errors.Is(err, fs.ErrNotExist) {
+				return true
+			}
+			looked[e.pack] = true
+		}
+	}
+	return false
 }
 
 func keysOf(refs []piece.Ref) []key {

@@ -45,6 +45,8 @@ const (
 	fullPack = 128 << 20
 	// maxOpenFiles covers 32 GiB of full packs, so a storm on one image does not push its own out.
 	maxOpenFiles = 256
+	// maxChases bounds the looks for a piece that has moved, since another process may go on changing the store.
+	maxChases = 8
 )
 
 // Store is safe for concurrent use. Looking a piece up takes no lock, since a table is replaced and never changed.
@@ -149,8 +151,8 @@ func (s *Store) prepare() error {
 func (s *Store) Read(name piece.Name) ([]byte, error) {
 	t := s.table.Load()
 	stored, err := s.readFrom(t, name, nil)
-	// Another process may have added the piece, or moved it. The tries are bounded, since it may go on changing the store.
-	for tries := 0; err != nil && tries < 8; tries++ {
+	// Another process may have added the piece, or moved it.
+	for tries := 0; err != nil && tries < maxChases; tries++ {
 		newer, refreshErr := s.refresh()
 		if refreshErr != nil {
 			return nil, refreshErr

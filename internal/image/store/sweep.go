@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 	"slices"
 
 	"swarmboot/internal/image/piece"
@@ -76,13 +77,12 @@ func (c *collection) replace(ctx context.Context, packs []*pack, live map[uint32
 	if err := w.Commit(); err != nil {
 		return err
 	}
+	var names []string
 	for _, p := range packs {
-		if err := c.fs.Remove(p.path); err != nil {
-			return err
-		}
-		p.swap(nil)
+		names = append(names, filepath.Base(p.path))
+		defer p.swap(nil)
 	}
-	return nil
+	return vfs.Free(c.fs, c.path(packsDir), names) // a suspended publisher may have them open
 }
 
 // copyLive goes by the table in memory, as every reader does. It fails if a piece that an image needs reads wrong.

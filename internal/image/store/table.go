@@ -257,6 +257,10 @@ func (s *Store) addPack(t *table, name string) entries {
 	p := &pack{name: name, path: s.path(packsDir, name)}
 	p.modified = s.modified(p.path)
 	rows, size, err := readPackTable(s.fs, p.path)
+	if err != nil { // gc may have deleted and emptied it during that
+		_, gone := s.fs.Stat(p.path)
+		err = errors.Join(err, gone)
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		t.version++ // it was just rewritten, so a reader should look again
 		return nil
