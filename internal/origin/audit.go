@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"slices"
+	"time"
 
 	"swarmboot/internal/origin/catalog"
 )
@@ -12,11 +13,15 @@ import (
 
 // audit logs a request that changes something outside the log, with the key that made it.
 func (o *Origin) audit(ctx context.Context, change string, details ...any) {
-	o.auditBy(authorOf(ctx), change, details...)
+	o.auditBy(authorOf(ctx), time.Time{}, change, details...)
 }
 
-func (o *Origin) auditBy(author catalog.Author, change string, details ...any) {
-	o.log.Info(change, append(details, "key", author.Key, "from", author.Addr)...)
+func (o *Origin) auditBy(author catalog.Author, at time.Time, change string, details ...any) {
+	details = append(details, "key", author.Key, "from", author.Addr)
+	if !at.IsZero() { // a member that catches up writes the line much later
+		details = append(details, "at", at)
+	}
+	o.log.Info(change, details...)
 }
 
 func authorOf(ctx context.Context) catalog.Author {
@@ -26,33 +31,33 @@ func authorOf(ctx context.Context) catalog.Author {
 
 // auditEntry is called with the council's lock held.
 func (o *Origin) auditEntry(command catalog.Command, outcome catalog.Outcome) {
-	by := command.By
+	audit := func(change string, details ...any) { o.auditBy(command.By, command.At, change, details...) }
 	if command.Bind != nil && command.Bind.Rereaders > 0 {
-		o.auditBy(by, "bootable", "image", outcome.Image.Name, "digest", outcome.Image.Digest, "tags", slices.Concat(command.Bind.Tags, command.Bind.Later))
+		audit("bootable", "image", outcome.Image.Name, "digest", outcome.Image.Digest, "tags", slices.Concat(command.Bind.Tags, command.Bind.Later))
 	} else if command.Bind != nil {
-		o.auditBy(by, "published", "image", outcome.Image.Name, "digest", outcome.Image.Digest)
+		audit("published", "image", outcome.Image.Name, "digest", outcome.Image.Digest)
 	}
 	for _, done := range outcome.Tagged {
 		if !done.Stayed {
-			o.auditBy(by, "tagged", "tag", done.Tag, "image", done.Image.Name, "was", done.Was)
+			audit("tagged", "tag", done.Tag, "image", done.Image.Name, "was", done.Was)
 		}
 	}
 	if command.Bind != nil && len(command.Bind.Promised) > 0 {
-		o.auditBy(by, "settled promised tags", "tags", command.Bind.Promised, "image", outcome.Image.Name)
+		audit("settled promised tags", "tags", command.Bind.Promised, "image", outcome.Image.Name)
 	}
 	if len(outcome.Retired.Removed) > 0 {
-		o.auditBy(by, "removed", "images", outcome.Retired.Removed)
+		audit("removed", "images", outcome.Retired.Removed)
 	}
 	if len(outcome.Swept.Freed) > 0 {
-		o.auditBy(by, "emptied the trash", "images", outcome.Swept.Freed)
+		audit("emptied the trash", "images", outcome.Swept.Freed)
 	}
 	if command.Pardon {
-		o.auditBy(by, "accepted a loss of history")
+		audit("accepted a loss of history")
 	}
 	for id := range command.ForgetHosts {
-		o.auditBy(by, "forgot", "host", id)
+		audit("forgot", "host", id)
 	}
 	if command.ForgetMember != "" {
-		o.auditBy(by, "forgot", "addr", command.ForgetMember)
+		audit("forgot", "addr", command.ForgetMember)
 	}
 }

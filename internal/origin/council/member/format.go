@@ -14,7 +14,8 @@ func (m *Member) Refuses(format int) error {
 }
 
 func (m *Member) formatProblem() error {
-	if i := slices.IndexFunc(m.order, func(addr string) bool { return m.links[addr].outdated }); i >= 0 {
+	outdated := func(addr string) bool { return m.links[addr].outdated || m.losesBackup(m.reportFrom(addr)) }
+	if i := slices.IndexFunc(m.order, outdated); i >= 0 {
 		return fmt.Errorf("%s runs an older release than the farm's log needs: upgrade it", m.order[i])
 	}
 	return nil
