@@ -25,3 +25,26 @@ A pipe, a repeat or a commit with tags takes two entries where it took one. The 
 
 `TestDelayedRepeatedAndPromisedMovesHaveOneOrder` plays 1,000 seeds of 40 steps against a plain list of commands. It has publishes of every form, half of them killed, commands that are held up,
 rollbacks whose answers are lost, and restarts. A second test plays the same seeds under the rules of 0.5.0, and wants each of the model's six rules broken.
+
+### On 0.5.0 itself
+
+The model also fails on a checkout of 88dce62a, with the product unchanged. The test has only to stop sending what that release's commands and origins never sent:
+
+    old=$(mktemp -d) test=internal/origin/catalog/order_test.go
+    git archive 88dce62a | tar x -C $old
+    git show 143249bb:$test | sed -e 's/, Warm: p.warm//; s/, Answers: true//; /b.Later =/d; /Answered:/d; /state.Format/d; s/seed, Format)/seed, 0)/' \
+        -e 's/m.Due(p.image, p.warm)/cmp.Or(m.Pending(p.image), new(Pending)).Tags/; s/"errors"/"cmp"; &/' >$old/$test
+    go test -C $old ./internal/origin/catalog -run HaveOneOrder
+
+It stops at seed 0. With all seeds played, 976 of 1,000 break a rule, and some break several:
+
+| Rule | Seeds |
+|---|---|
+| The tag follows the order of the log | 360 |
+| `gc` spares an image that is still to get the tag | 236 |
+| A repeat adds nothing to the history | 232 |
+| `untag` finds a promised tag | 118 |
+| A command that was held up undoes no later one | 82 |
+| A repeated rollback undoes nothing more | 19 |
+
+The same test breaks the same rules, seed for seed, on today's catalogue before its upgrade. So the second test, which CI runs, stands for 0.5.0.

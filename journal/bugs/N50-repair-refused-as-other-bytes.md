@@ -41,3 +41,6 @@ passed the script, and was not kept:
 - The same image under `--codec lz4` grew the store from 195 to 372 MB, where the manual promises that all pieces are reused.
 
 A second copy of each index, outside the packs, would help only new images too, and only until both copies are lost.
+
+A search was built too, as a trial: it encodes each piece both ways, and guesses where the codec changes. A generated next release of 400 MB had 6,529 pieces and 38 such changes.
+The trial tested 1,200 guesses a second. Two changes would take five hours, and 38 give about 10^100 guesses. It could pass the script, which has one change, and repair no real image.

@@ -22,7 +22,12 @@ The tests are `test/known/fixed/x113-bootable-on-damaged-piece.sh` and `TestRotO
 
 ## With `--early`
 
-If that publisher dies, its unsent pieces are nowhere in the farm, so no origin can answer those reads. The flag asks for guests to start before they are sent. Nor can the name be freed:
-a guest may have booted it, and a name stands for one digest for ever. So only removing the flag would close this. An early name does not wait for the rereading either, since its guests already depend on the command.
+No fix exists while the flag does. It asks for guests to start while some piece is only on the publisher's machine.
+
+- **The reads.** Let that machine die then. The farm has only the piece's hash, from which no bytes follow. So a read of it can only wait or fail. Sending every piece first is the publish without the flag.
+- **The name.** A host may have resolved it, and may then boot it from memory while it is cut off. If the name got other bytes, two hosts would give two disks under one name, against promise 6.
+  That does not hold for a name which nobody has resolved. To free one, the log would have to record the first look-up before it is answered, and the digest that `bootable` printed would have to be taken back.
+
+An early name does not wait for the rereading either, since its guests already depend on the command. That is a choice, and the proof does not cover it.
 
 The same `publish` repairs both. `test/known/x113-dead-early-publisher-spends-name.sh` is expected to fail.

@@ -23,7 +23,7 @@ The entry's other half, a way back from an upgrade, is not promised. A backup fr
 
 ## Test
 
-None fails, since the refusal is right.
+`test/known/x35-*.sh`, which is expected to fail.
 
 ## Cost
 
@@ -35,3 +35,7 @@ The machine's own `zstd` program was tried as the encoder, since the hash would 
 bundled 1.5.7 for 13 of 274 pieces, so it repairs nothing unless the versions match.
 
 Naming pieces by their plain bytes would make every host decode what it only passes on, and change every digest.
+
+**libzstd as WebAssembly works, and was not kept.** The bundled sources were compiled with `zig cc -target wasm32-wasi -Os -mexec-model=reactor`, and run in wazero 1.12. That gave the C code's very bytes
+for all 3,885 pieces tried, generated and real, at 69 to 93 MB/s after a start of 0.24 s. But a search found no Go module that ships such a build. The repository would have to carry 320 KB of another project's
+compiled code, a second compiler to renew it, and a runtime, all to spare an unpackaged build one refusal. [A translation to Go](../libzstd.md#without-a-c-compiler) gave other bytes.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/dustin/go-humanize"
@@ -19,9 +20,10 @@ const maxDataRatio = 100
 // A ratio cannot tell a bomb from an honest disk that is nearly empty, so any input may grow by this much more.
 // Tests lower these.
 var (
-	freeGrowth int64 = 256 << 30 // Zeros cost only time.
-	freeData   int64 = 2 << 30   // Other bytes cost room, in the store or in TMPDIR.
-	freeBlank  int64 = 32 << 30  // of zeros before any data, which a disk with anything on it has near its start
+	freeGrowth  int64 = 256 << 30 // Zeros cost only time.
+	freeData    int64 = 2 << 30   // Other bytes cost room, in the store or in TMPDIR.
+	freeBlank   int64 = 32 << 30  // of zeros before any data, which a disk with anything on it has near its start
+	unsuspected int64 = 1 << 30   // Beyond this, it is worth asking a file how much it holds.
 )
 
 // growth bounds what an input may unpack to. journal/judging-sources.md has the reasoning.
@@ -30,6 +32,16 @@ type growth struct {
 	packed     atomic.Int64 // read so far from the outermost packed layer
 	counting   bool         // That layer has been found.
 	stated     atomic.Int64 // the size that the disk states
+
+	wholeFile  int64        // the length of that layer, if it is a file that can be measured
+	wholeTotal func() int64 // what it then holds at least; else nil
+}
+
+// foresee lets a file be refused long before it has been unpacked as far as its bound.
+func (g *growth) foresee(packed int64, measure func() int64) {
+	if !g.counting {
+		g.wholeFile, g.wholeTotal = packed, sync.OnceValue(measure)
+	}
 }
 
 // expect takes a disk's own word for its size.
@@ -80,6 +92,9 @@ func (g *growth) bound(unpacked io.Reader) io.Reader {
 		if err := cmp.Or(g.check(total, free), g.check(data, freeData+min(stated, freeGrowth))); err != nil {
 			return 0, err
 		}
+		if g.check(total, unsuspected) != nil && g.wholeTotal != nil {
+			return n, cmp.Or(g.judge(g.wholeFile, g.wholeTotal(), freeGrowth+stated), err)
+		}
 		return n, err
 	})
 }
@@ -97,12 +112,13 @@ func countData(p []byte) (data int64) {
 // checkSaved fails once too much has been written to a scratch file.
 func (g *growth) checkSaved(written int64) error { return g.check(written, freeData) }
 
-func (g *growth) check(total, free int64) error {
-	packed := g.packed.Load()
+func (g *growth) check(total, free int64) error { return g.judge(g.packed.Load(), total, free) }
+
+func (g *growth) judge(packed, total, free int64) error {
 	if g.vouchedFor || packed == 0 || total <= free+maxDataRatio*packed {
 		return nil
 	}
-	return fmt.Errorf("%s unpacked to %s and kept growing, so it may be a decompression bomb; if the disk really is so large, give --size or --sha256",
+	return fmt.Errorf("%s unpacks to at least %s, so it may be a decompression bomb; if the disk really is so large, give --size or --sha256",
 		humanize.Bytes(uint64(packed)), humanize.Bytes(uint64(total)))
 }
 

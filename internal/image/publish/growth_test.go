@@ -3,8 +3,10 @@ package publish
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 
@@ -60,4 +62,19 @@ func TestADiskPastTheLimitIsRefusedBeforeItIsRead(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "disk.vhdx")
 	qemu(t, "qemu-img", "create", "-f", "vhdx", "-o", "block_size=256M", path, "20T")
 	mustFail(t, Config{Path: path}, "the limit is 16 TiB")
+}
+
+// Only its measuring can give a refusal the whole length, since the unpacking stops at the bound.
+func TestAFileThatShowsItsLengthIsNotUnpackedUpToTheBound(t *testing.T) {
+	lower(t, &unsuspected, 1<<20)
+	for _, packer := range []string{"zstd", "xz -0"} {
+		file := append(pack(t, packer, content(1, 4096)), bytes.Repeat(pack(t, packer, make([]byte, 20_000_000)), 50)...)
+		lower(t, &freeGrowth, 64<<20)
+		_, _, err := run(t.Context(), crashfs.New(1), Config{Name: "a", Path: saveAs(t, "disk", file)})
+		if !regexp.MustCompile(`unpacks to at least (9.. MB|1.0 GB)`).MatchString(fmt.Sprint(err)) {
+			t.Errorf("%s: got %v", packer, err)
+		}
+		lower(t, &freeGrowth, 1<<30)
+		mustRun(t, withoutReserve{crashfs.New(1)}, Config{Name: "a", Path: saveAs(t, "disk", file)})
+	}
 }

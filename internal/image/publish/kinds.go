@@ -15,7 +15,8 @@ type kind struct {
 
 	format   Format
 	decode   decoder
-	encoding string // its name as a Content-Encoding
+	measure  measurer // may be nil
+	encoding string   // its name as a Content-Encoding
 	archive  archiveType
 	advice   string
 }
@@ -65,9 +66,9 @@ var kinds = []*kind{
 	{what: "a VDI image", extensions: []string{".vdi"}, matches: magic(64, "\x7f\x10\xda\xbe"), format: VDI},
 
 	{what: "a gzip file", extensions: strings.Fields(".gz .gzip .tgz .box"), matches: magic(0, gzipMagic+"\x08"), decode: openGzip, encoding: "gzip"},
-	{what: "an xz file", extensions: strings.Fields(".xz .txz"), matches: magic(0, xzMagic), decode: startXZ, encoding: "xz"},
+	{what: "an xz file", extensions: strings.Fields(".xz .txz"), matches: magic(0, xzMagic), decode: startXZ, measure: measureXZ, encoding: "xz"},
 	{what: "an lz4 file", extensions: []string{".lz4"}, matches: isLZ4, decode: openLZ4},
-	{what: "a zstd file", extensions: strings.Fields(".zst .zstd .tzst"), matches: magic(0, zstdMagics()...), decode: openZstd, encoding: "zstd"},
+	{what: "a zstd file", extensions: strings.Fields(".zst .zstd .tzst"), matches: magic(0, zstdMagics()...), decode: openZstd, measure: measureZstd, encoding: "zstd"},
 	{what: "a bzip2 file", extensions: strings.Fields(".bz2 .bzip2 .tbz .tbz2"), matches: isBzip2, decode: openBzip2, encoding: "bzip2"},
 	{what: "a tar archive", extensions: strings.Fields(".tar .ova .box"), matches: isTar, archive: tarArchive},
 	{what: "a zip archive", extensions: strings.Fields(".zip .box"), matches: magic(0, "PK\x03\x04", "PK\x05\x06", "PK\x07\x08"), archive: zipArchive},

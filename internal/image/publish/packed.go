@@ -17,6 +17,9 @@ var packedTarExtensions = strings.Fields(".tgz .txz .tzst .tbz .tbz2 .box")
 
 // unpackLayer returns the file inside a packed one.
 func (in *input) unpackLayer(ctx context.Context, l *layer, k *kind) (*layer, error) {
+	if l.file != nil && k.measure != nil {
+		in.growth.foresee(l.file.size, func() int64 { return k.measure(ctx, l.file) })
+	}
 	after := new(trailer)
 	unpacked, err := in.unpack(ctx, k, in.growth.count(l.reader()), after)
 	if err != nil {
