@@ -34,9 +34,9 @@ func serveNames(conn net.PacketConn, address net.IP, delay time.Duration) {
 	}
 }
 
+// This runs beside no other test, since the end of its thread kills every daemon that the thread has ever started.
 func TestSlowDNSDoesNotMakeAHostAdvertiseItsGuestsBridge(t *testing.T) {
 	rigtest.NeedRoot(t)
-	t.Parallel()
 	o := newOperator(t, 1)
 	o.write("resolv.conf", []byte("nameserver 127.0.0.1\n"))
 	// This thread, which ends with the test, and the programs that it starts are a machine of their own.
