@@ -51,7 +51,8 @@ func (b *bitReader) fail(err error) { b.err = cmp.Or(b.err, err) }
 func (b *bitReader) peek(count int) int {
 	for b.count < count && b.ended == nil {
 		var next byte
-		if next, b.ended = b.source.ReadByte(); b.ended == nil {
+		next, b.ended = b.source.ReadByte()
+		if b.ended == nil {
 			b.held, b.count = b.held|int(next)<<b.count, b.count+8
 		}
 	}
