@@ -26,7 +26,24 @@ The storms are the referee's, as in [the manual](../docs/performance.md). None h
 | 10 standalone jobs that read one block | 0.66, 0.71, 0.69 | 0.71, 0.64, 0.68 |
 | Publishing a VMDK of 4 GiB | 4.48, 4.27, 4.44 | 4.88, 4.49, 4.32 |
 
-Two costs show. Small buffered reads of a file take eight times as long, since a file [has no page cache](bugs/N1506-open-brings-back-old-bytes.md) any more.
+| At e7f20b70, after an untimed run of each | 0.6.0 | 0.5.0 |
+|---|---|---|
+| Publishing 512 MiB | 3.05, 3.04, 3.07 | 3.02, 3.10, 3.25 |
+| Exporting it | 1.12, 1.03, 1.06 | 1.10, 1.03, 1.06 |
+| Committing 512 MiB | 1.44, 1.15, 1.26 | 1.48, 1.41, 1.49 |
+| 50 `tag` commands | 1.07, 1.03, 1.14 | 1.05, 0.99, 1.00 |
+| 100 times `attach` and `detach` | 2.61, 2.61, 2.91 | 2.55, 2.38, 2.53 |
+| 50 jobs that write one block | 2.08, 2.12, 2.44 | 2.15, 1.99, 2.11 |
+| The same through `{file}` | 3.15, 3.27, 3.57 | 3.48, 3.41, 3.40 |
+| 200,000 reads of 4 KiB over NBD, 16 in flight | 2.40, 2.27, 2.44 | 2.34, 1.98, 2.41 |
+| As many writes | 5.36, 5.79, 6.04 | 5.59, 5.60, 5.92 |
+| **Reading 256 MiB of a `--file` with `dd bs=4k`** | **2.83, 3.22, 3.46** | 0.23, 0.21, 0.23 |
+| 40,000 direct writes of 4 KiB to a `--file` | 1.41, 1.47, 1.91 | 1.50, 1.36, 1.42 |
+| 1,000 of 1 MiB, which [N2167](bugs/N2167-killed-file-server-fails-write.md) copies once more | 1.15, 1.03, 1.11 | 0.99, 1.12, 0.98 |
+
+In 0.6.0's third run there, the VM waited 22 s for its processors, against under 2 s in each other run.
+
+Two costs show. Small buffered reads of a file take 8 to 15 times as long, since a file [has no page cache](bugs/N1506-open-brings-back-old-bytes.md) any more.
 A change on a lone origin takes about 3 ms more, probably because it [saves its log twice](bugs/X112-damaged-lone-log.md).
 A third is hidden in `landing`, where reading the source takes as long as the origin's check: an overlay is [bootable later](bugs/X113-bootable-before-whole.md).
 
