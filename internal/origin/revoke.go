@@ -230,14 +230,18 @@ func (o *Origin) describeKeyUse(r *http.Request, name string) (originapi.KeyUse,
 	sum := ring.RevocationSum() // read last, so that it covers all that is saved
 	unlisted := o.expectedHosts()
 	for _, host := range o.roster.Hosts() {
-		delete(unlisted, host.Addr)
+		if unlisted[host.Addr] == 1 { // of several hosts with one address, the roster has only one
+			delete(unlisted, host.Addr)
+		}
 		if !host.Down {
 			use.Hosts++
 		}
 		switch uses := host.Report.KeyStanding.Name == name; {
 		case uses && !host.Down:
 			use.Users = append(use.Users, host.Addr)
-		case uses || host.Report.Revoked == sum:
+		case uses || unlisted[host.Addr] > 1 && host.Report.Revoked == sum:
+		case host.Report.Revoked == sum:
+			use.Aware = append(use.Aware, host.Addr)
 		case host.Down:
 			use.Missing = append(use.Missing, host.Addr)
 		default:
@@ -248,12 +252,12 @@ func (o *Origin) describeKeyUse(r *http.Request, name string) (originapi.KeyUse,
 	return use, nil
 }
 
-// expectedHosts has the addresses of the hosts that should call this member. The roster has only those that lately did.
-func (o *Origin) expectedHosts() map[string]bool {
-	addrs := map[string]bool{}
+// expectedHosts counts, by address, the hosts that should call this member. The roster has only those that lately did.
+func (o *Origin) expectedHosts() map[string]int {
+	addrs := map[string]int{}
 	for _, host := range o.catalog.Hosts() {
 		if !o.witness && !host.HasLeft() && originapi.CheckAddress(host.Addr) == nil {
-			addrs[host.Addr] = true
+			addrs[host.Addr]++
 		}
 	}
 	return addrs

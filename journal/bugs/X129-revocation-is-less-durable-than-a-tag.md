@@ -40,4 +40,5 @@ the revocation.
 
 `test/known/fixed/x129-revocation-on-one-member-is-lost.sh` and `TestARevocationOutlastsRestartsAndRestores`.
 `test/known/fixed/x129-revoked-key-changes-restored-farm.sh` failed without the mark.
-`test/known/x129-restore-brings-back-revoked-key.sh` shows the reading, and is expected to fail.
+`test/known/x129-restore-brings-back-revoked-key.sh` shows the reading, and `x129-revoked-key-accepts-the-loss.sh` the second part. Both are
+expected to fail.

@@ -6,22 +6,40 @@ Known before this round.
 
 ## How it showed
 
-It has three parts, and none has a script:
-
 - The pieces of a removed image whose record is damaged on every origin stayed for up to a day.
-- A suspended `publish --store` keeps deleted packs open.
+- `gc` reported a pack's room as freed, while a suspended `publish --store` had the pack open.
 - A node that is killed and then wiped leaves an empty file in shared memory.
+
+## Cause
+
+The kernel frees a deleted file only when its last descriptor closes, and a suspended process closes none.
 
 ## Fix
 
-The first went with [N1654](N1654-removed-early-image-stays.md), since the log still has the digest.
+The first part went with [N1654](N1654-removed-early-image-stays.md), since the log still has the digest.
 
-## Why the rest stays open
+`gc` opens each pack that it deletes, syncs the folder, and then truncates those that have no link left. So a copy by `cp -al` stays whole, and
+a crash brings back no empty pack. A reader that meets the end of such a pack looks again, as it does for a pack that is gone. `Store.Lacks` did not look
+again in either case, and now does.
 
-Both were weighed, and nothing was built. The kernel frees a file only when its last descriptor closes, and a suspended process closes none.
-Opening a pack for each read would only narrow that. The empty file is [a seal](../unsure-clients.md), and no later node can tell a wiped
-folder's from that of a folder which is only unmounted.
+## What stays open
+
+- The origin cannot truncate a pack that another user's `publish --store` has made. Letting the group write to packs would also let it change
+  a linked copy of the store.
+- Only ext4, XFS, Btrfs, F2FS, ZFS and tmpfs are trusted to count links. FUSE may not, NFS renames an open file, and overlayfs would copy it.
+- The empty file is [a seal](../unsure-clients.md), and no later node can tell a wiped folder's from that of a folder which is only unmounted. Nothing was built for it.
 
 ## Test
 
-`TestThePlanRetiresFreedImagesThatHaveNoSoundRecord`.
+`test/known/fixed/x151-suspended-publish-holds-deleted-packs.sh`, `TestGCLeavesAPackWithAnotherNameWhole` and
+`TestAPieceThatGCMovesWhileItIsCheckedIsNotLacking` each failed without its part of the fix. They ran on tmpfs and ext4 only.
+`TestThePlanRetiresFreedImagesThatHaveNoSoundRecord` has the first part. Both `test/known/x151-*.sh` are expected to fail.
+
+## Cost
+
+`gc` syncs the folder once more for each batch of up to 64 packs. A `cp` or `tar` of a store during `gc` may get a pack cut short, where it
+could only miss one.
+
+## Tried and dropped
+
+Opening a pack for each read was dropped by argument, since a publisher can be suspended during one.

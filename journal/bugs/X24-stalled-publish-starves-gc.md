@@ -38,7 +38,7 @@ An origin keeps about 30 bytes for each piece of a publish until that ends. A pu
 `gc` has to spend the reserve of a full disk. Pieces that were spared for a publish which then fails stay until a later `gc`.
 
 The keep file costs no time that shows. A `publish --store` of 1 GiB, of which 1,000 MiB were stored already, took 0.45 to 0.56 s with it and 0.42 to 0.63 s without, in five alternating runs on 8 cores and a tmpfs.
-A suspended publisher may hold deleted packs open, and their space comes back only when it goes on or ends.
+A suspended publisher may hold deleted packs open, which is [X151](X151-space-comes-back-late.md).
 
 `warm` gives up on hosts that fetch under about 25 KB/s, and after 10 minutes in any case on those of 352526e, which report no progress.
 

@@ -50,6 +50,8 @@ type KeyUse struct {
 	Unaware     []string          `json:"unaware"`        // those of the rest that have yet to confirm its revocations
 	// Missing hosts are down, and are not known to have them. One that is only cut off from the origins still serves peers.
 	Missing []string `json:"missing"`
+	// Aware hosts have confirmed them, which counts even if another member misses those hosts.
+	Aware []string `json:"aware,omitempty"`
 	// Waking means that it has yet to catch up, so its disk may be an old one.
 	Waking bool `json:"waking,omitempty"`
 }
@@ -159,6 +161,8 @@ func (c *Client) Revoke(ctx context.Context, name string, force bool) (Revoked, 
 	done := Revoked{Label: v.Name, Members: slices.Sorted(maps.Keys(after))}
 	done.ShutOut = append(before.union(func(u KeyUse) []string { return u.Users }), before.membersUsing(v.Name)...)
 	done.Unconfirmed = keySurvey(after).union(func(u KeyUse) []string { return slices.Concat(u.Unaware, u.Missing) })
+	aware := keySurvey(after).union(func(u KeyUse) []string { return u.Aware })
+	done.Unconfirmed = slices.DeleteFunc(done.Unconfirmed, func(host string) bool { return slices.Contains(aware, host) })
 	for _, member := range members.origins {
 		use, confirmed := after[member]
 		done.Hosts = max(done.Hosts, use.Hosts-len(use.Users)-len(use.Unaware))
