@@ -17,8 +17,9 @@ func (m *Member) adopt(log *Log, from *report) {
 	if mine.Era == theirs.Era {
 		log.Term = max(log.Term, mine.Term)
 	}
+	var nextBase State
 	if log.passes(mine) {
-		log.Commit = max(log.Commit, mine.Commit.Index)
+		log.Commit, nextBase = max(log.Commit, mine.Commit.Index), m.nextBase
 		log.Rebase(m.log.Base) // With an older base, a crash in the middle of the save would lose entries.
 	} else if mine.Era.Log == theirs.Era.Log {
 		offered, outranked := m.weigh(*log)
@@ -32,7 +33,8 @@ func (m *Member) adopt(log *Log, from *report) {
 	if m.failure != nil {
 		return
 	}
-	m.withheldUntil, m.backup = 0, backup
+	m.withheldUntil, m.backup, m.nextBase = 0, backup, nextBase
+	m.compact() // A tail brings no later base, and it may follow the log for days without waking.
 	m.updateLinks()
 	if mine.Era != theirs.Era {
 		m.config.Logger.Info("took the log from another member", "log", theirs.Era.Log, "epoch", theirs.Era.Epoch, "index", theirs.Last.Index)

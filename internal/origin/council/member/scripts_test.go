@@ -367,6 +367,31 @@ func TestAReturningMemberIsSentAWholeLogOnlyIfItHasNone(t *testing.T) {
 	}
 }
 
+// It reaches only one of the two voters, so it follows the log and never wakes.
+func TestAMemberThatCannotWakeCompactsItsLog(t *testing.T) {
+	const changes, most = 200, 40
+	s := newScript(t, 0, 3)
+	members := s.startAll()
+	leader, away := members[0], members[2]
+	away.crash(never)
+	s.settle(10*time.Second, members[:2]...)
+	s.cut[[2]*machine{away, members[1]}], s.counts["whole logs"] = 1, 0
+	away.start()
+	for range changes {
+		s.set(leader, "x", func() {})
+		s.runFor(100 * ms)
+	}
+	s.runFor(time.Second)
+	if away.Status().Awake || away.disk.Commit != leader.disk.Commit {
+		t.Fatalf("it has committed %d of %d entries, and has %+v", away.disk.Commit, leader.disk.Commit, away.Status())
+	}
+	if kept, sent := len(away.disk.Entries), s.counts["whole logs"]; kept > most || sent > 0 {
+		t.Errorf("it keeps %d entries, and was sent %d whole logs", kept, sent)
+	}
+	clear(s.cut)
+	s.settle(time.Minute, members...)
+}
+
 // It hears of its seat from the other voter, while its call to the leader is still under way.
 func TestALearnerThatAnswersKeepsItsSeatUntilItCanCallTheLeader(t *testing.T) {
 	s := newScript(t, 0, 3)
