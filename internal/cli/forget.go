@@ -18,7 +18,7 @@ type forgetCommand struct {
 	// Force and LostHistory let a farm go on without a machine or a history that is gone. They are off because the origins cannot
 	// tell what is gone from what is cut off, and a wrong guess loses images or changes. Give them once you know. See
 	// journal/council.md.
-	Force       bool       `help:"Forget a host although it has VMs, whose images gc may then free. Or forget a member although the rest are no majority: your word that all who do not answer are off."`
+	Force       bool       `env:"-" config:"table" help:"Forget a host although it has VMs, whose images gc may then free. Or forget a member although the rest are no majority: your word that all who do not answer are off. That gives up any change which only they have."`
 	MissingFor  config.Age `env:"-" config:"table" placeholder:"DURATION" help:"Forget every host that has been missing for this long, such as 30d. Those that had VMs need --force."`
 	LostHistory bool       `env:"-" help:"Accept that the farm has lost changes, as after every member was restored from a backup, so that it takes tags and changes again."`
 	Farm        farmFlags  `embed:""`

@@ -14,7 +14,8 @@ That happened in 133 of 904 runs, with 24 at once on three cores. In each, the o
 Two of three members confirm a change, and the survivor was the third. So the change was really lost, and the farm was right to say so.
 The test was wrong. It now has the survivor save the move first, and also checks the tag straight after `forget`.
 
-Until the others return, or a host shows its receipt, the survivor confirms the earlier image. The manual did not say that. The runbook and the error that suggests `--force` now do.
+Until the others return, or a host shows its receipt, the survivor confirms the earlier image. The manual did not say that. The runbook, the flag's help and both errors that suggest `--force` now do
+([N2271](N2271-detachs-setting-forces-forget.md)).
 
 ## Why it stays
 

@@ -129,7 +129,8 @@ func (m *Member) wakingProblem() error {
 	case len(m.addrs) == 0 && !slices.ContainsFunc(awaited, func(addr string) bool { return m.reportFrom(addr) == nil }):
 		return errors.New("no member knows this origin's address: add it to peers")
 	case len(awaited) > 0:
-		return fmt.Errorf("waiting for %s, which may know of later changes: start it, even on an empty store, or if it is off for good, run `swarmboot forget --force %s`",
+		return fmt.Errorf("waiting for %s, which may know of later changes: start it, even on an empty store, or if it is off for good, run `swarmboot forget --force %s`. "+
+			"An empty store or --force gives up any change which only the silent members have",
 			strings.Join(awaited, " and "), awaited[0])
 	case m.damagedFounder():
 		return errors.New("another member's log is damaged, and none has a copy: restore its store from a backup")
