@@ -178,7 +178,7 @@ func (o *Origin) propose(ctx context.Context, command catalog.Command) (outcome 
 	if err == nil {
 		err = json.Unmarshal(result, &outcome)
 	}
-	if (len(outcome.Retired.Removed) > 0 || outcome.Begun != "") && o.isAlone() { // The mark and the tombstones are what is left if the only log is lost.
+	if outcome.Begun != "" || len(outcome.Retired.Removed) > 0 && o.isAlone() { // The mark and the tombstones are what is left if every log is lost.
 		_ = o.bury() // the timer logs any failure
 	}
 	return outcome, o.explain(err)

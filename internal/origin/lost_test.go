@@ -3,6 +3,7 @@ package origin
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -178,6 +179,17 @@ func TestALoneOriginHasMarkedItsFolderWhenItAnswersTheFirstChange(t *testing.T) 
 		r.publish("rc", tinyImage)
 		if s := r.origins[0]; !catalog.Marked(s.disk, s.dir) {
 			t.Fatal("the loss of its log would look like a new farm")
+		}
+	}
+}
+
+func TestOneOfAPairHasMarkedItsFolderWhenTheFirstChangeIsAnswered(t *testing.T) {
+	t.Parallel()
+	for range 3 {
+		r := newRig(t, 2)
+		r.publish("rc", tinyImage)
+		if !slices.ContainsFunc(r.origins, func(s *site) bool { return catalog.Marked(s.disk, s.dir) }) {
+			t.Fatal("the loss of both logs would look like a new farm")
 		}
 	}
 }
