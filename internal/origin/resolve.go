@@ -176,7 +176,8 @@ var errNobodyConfirms = retry.Later(errors.New("no other member can confirm it")
 
 // passOn asks the other members. The first that can confirm the lookup answers it.
 func (o *Origin) passOn(ctx context.Context, q originapi.Confirmation) (originapi.Answer, error) {
-	if !o.farm.Status().HasLog && o.catalog.Farm() != "" || o.isEmpty() {
+	hadLog := q.Receipt.Signature != "" // Only a member with a log signs receipts, and the older catalogues lack its changes.
+	if !hadLog && (!o.farm.Status().HasLog && o.catalog.Farm() != "" || o.isEmpty()) {
 		if record, agreed := o.askBeforeFounding(ctx, q.Name); agreed {
 			return originapi.Answer{Record: record}, nil
 		}
