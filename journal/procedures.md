@@ -14,7 +14,7 @@ The others copy steps that are in prose, so a change to those needs a change to 
 | Retire a host | `TestAHostLeavesWithItsOwnKeyButNeverWithADisk`, `TestALeaveByHostNameCanBeRepeated`, `TestForgettingAHostWithVMsNeedsForce` |
 | Add or retire a member | `TestAnOriginIsAddedAndAnotherRetired`, `TestAWitnessIsAddedToAPairAndRetired` |
 | Replace a member | `TestEveryMemberIsReplacedInTurn` |
-| Uninstall | `packaging/check` runs the package's removal script, with stand-ins for systemd. Nothing runs `apt purge` itself. |
+| Uninstall | `packaging/check-purge` has dpkg install and purge the package in a root of its own, with stand-ins for systemd |
 | Rebuild a farm | `TestARebuiltFarmFreesItsNamesAndKeepsItsRevocations` |
 | Repeat a change that failed | `TestAnUnknownOutcomeIsSaidAndARepeatSettlesIt` |
 | Publish straight into a store | `TestPublishingIntoAStoreCannotTakeATagsWord`, `x9-*.sh`, `n1747-*.sh` |
