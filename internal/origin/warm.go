@@ -64,7 +64,9 @@ func (o *Origin) finishWarming(record store.Record, asked *atomic.Bool) {
 		}
 		if !warming.Succeeded() {
 			o.log.Warn("a release's tags wait for hosts that have failed to warm it", "image", record.Name, "warm", warming.Warm, "failed", len(warming.Failed))
-		} else if o.readWhole(record) == nil { // The hosts may have pieces that the store has lost.
+		} else if err := o.readWhole(record); err != nil { // The hosts may have pieces that the store has lost.
+			o.log.Warn("a release's tags wait until its image is repaired", "image", record.Name, "err", err)
+		} else {
 			_ = o.keepPromises(record, true) // the origin's health tells why the log takes no entry
 			continue
 		}

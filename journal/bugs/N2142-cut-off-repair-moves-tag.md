@@ -19,7 +19,8 @@ They always read it first, also after warming the hosts. The promise stays, so t
 
 ## Test
 
-`test/known/fixed/n2142-*.sh`, which was seen to fail without the fix. No test has the case under `--warm`.
+Both `test/known/fixed/n2142-*.sh` were seen to fail without the fix. The one for `--warm` waits for the line in which the origin
+says why the tags stay.
 
 ## Cost
 

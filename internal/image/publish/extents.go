@@ -62,11 +62,13 @@ func (g *extentGatherer) files(ctx context.Context) archiveReader {
 // hold saves a file if it is a descriptor or an extent.
 func (g *extentGatherer) hold(ctx context.Context, file *archivedFile) (held bool, err error) {
 	part := &layer{name: printable(file.name), fileName: memberPath(file.name)}
-	isExtent := extentName().MatchString(part.fileName) || slices.Contains(g.named, part.fileName)
-	if g.chosen || isAttributes(file.name) || g.find(part.fileName) != nil || !isExtent && extensionOf(file.name) != ".vmdk" {
+	named := slices.Contains(g.named, part.fileName)
+	if g.chosen || isAttributes(file.name) || g.find(part.fileName) != nil || !named && extensionOf(file.name) != ".vmdk" {
 		return false, nil
 	}
 	part.head, file.content, err = peek(file.content)
+	// A descriptor may have an extent's name too, such as win-s2019.vmdk, but it is short.
+	isExtent := named || extentName().MatchString(part.fileName) && (len(part.head) == headBytes || !isDescriptorFile(part.head))
 	if err != nil || len(part.head) == 0 || !isExtent && !isDescriptorFile(part.head) {
 		return false, err
 	} else if len(g.held) == maxArchivedParts {

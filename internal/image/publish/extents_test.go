@@ -33,6 +33,7 @@ func TestADescriptorInAnArchiveIsReadWithItsExtents(t *testing.T) {
 	mustDownload(t, Config{Path: saveAs(t, "vm.zip", zipOf(member{"vm/" + flat.name, data}, member{"vm/" + one.name, one.data}))}, data)
 	mustDownload(t, Config{Path: saveAs(t, "vm.box", pack(t, "gzip", tarOf(sparse, two, flat)))}, slices.Concat(data, more))
 	mustDownload(t, Config{Path: saveAs(t, "vm.tar", tarOf(flat))}, data)
+	mustDownload(t, Config{Path: saveAs(t, "vm.tar", tarOf(flat, member{"win-s2019.vmdk", one.data}))}, data)
 }
 
 func TestExtentsInAnArchiveMustBeWholeAndTheOnlyDisk(t *testing.T) {
@@ -68,4 +69,12 @@ func TestExtentsShareOneBoundOnGrowth(t *testing.T) {
 		parts = append(parts, member{fmt.Sprintf("vm-f%03d.vmdk", i), make([]byte, 1<<20)})
 	}
 	mustFail(t, Config{Path: saveAs(t, "vm.zip", zipOf(parts...))}, "decompression bomb")
+}
+
+func TestAnExtentsDamagedLineIsNotPassedOver(t *testing.T) {
+	extent := member{saveAs(t, "vm-flat.vmdk", content(1, 8192)), content(1, 8192)}
+	for _, start := range []string{"rw ", "RX ", "RW", "", "\ufeffRW ", "\x00\nRW "} {
+		descriptor := descriptorOf(flatExtent(extent), strings.Replace(flatExtent(extent), "RW ", start, 1))
+		mustFail(t, Config{Path: saveAs(t, descriptor.name, descriptor.data), FollowBacking: true}, "VMDK descriptor")
+	}
 }

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -32,7 +33,7 @@ const brotliProof = 64 << 20
 // It stops early only for a file that has grown by brotliProof: a disk that repeats one pattern can be an endless chain of stored blocks.
 func isBrotli(ctx context.Context, file io.Reader) bool {
 	var read growth
-	decoder, size := brotli.NewReaderOptions(read.counted(file), brotli.ReaderOptions{LargeWindow: true}), int64(0)
+	decoder, size := openBrotli(read.counted(file)), int64(0)
 	for ctx.Err() == nil {
 		n, err := io.CopyN(io.Discard, decoder, chunkBytes)
 		size += n
@@ -41,6 +42,17 @@ func isBrotli(ctx context.Context, file io.Reader) bool {
 		}
 	}
 	return false
+}
+
+func openBrotli(file io.Reader) io.Reader {
+	return brotli.NewReaderOptions(file, brotli.ReaderOptions{LargeWindow: true})
+}
+
+// headOfBrotli returns what a file's head unpacks to, if it is Brotli.
+func headOfBrotli(packed []byte) []byte {
+	head := make([]byte, headBytes)
+	n, _ := fill(openBrotli(bytes.NewReader(packed)), head) // Even a sound file's head ends too soon.
+	return head[:n]
 }
 
 // refuseBrotli judges a stream as it is published, so that nothing waits for more of it.

@@ -137,7 +137,9 @@ func mayHoldDisk(ctx context.Context, head []byte) bool {
 		switch {
 		case startsLikeDisk(head):
 			return true
-		case k == nil || k.matches == nil || k.advice == fetchDescribed: // The second is text.
+		case k == nil:
+			return startsLikeDisk(headOfBrotli(head))
+		case k.matches == nil || k.advice == fetchDescribed: // The first is text.
 			return false
 		case k.decode == nil:
 			return !whole || k.advice != decrypt // A short file of that kind is a signature.
@@ -167,7 +169,8 @@ func isNamedAsDisk(name string) bool {
 	}
 	extension := extensionOf(name)
 	for _, k := range kinds {
-		if slices.Contains(k.extensions, extension) && (k.format != "" || k.decode != nil && isNamedAsDisk(name[:len(name)-len(extension)])) {
+		packer := k.decode != nil || k.advice == decompress
+		if slices.Contains(k.extensions, extension) && (k.format != "" || packer && isNamedAsDisk(name[:len(name)-len(extension)])) {
 			return true
 		}
 	}

@@ -15,6 +15,7 @@ func TestASmallDiskIsNotPublishedInPlaceOfTheOneBesideIt(t *testing.T) {
 		{"root.gz", pack(t, "gzip", root)}, {"root.xz", pack(t, "xz -0", root)}, {"root.bz2", pack(t, "bzip2", root)},
 		{"root.zip", zipOf(member{"root.raw", root})}, {"root.qed", converted(t, root, "qed")},
 		{"root.7z", slices.Concat([]byte("7z\xbc\xaf\x27\x1c"), root[:1000])}, {"root.bin", content(2, 2<<20)},
+		{"root", asBrotli(root, 5)}, {"data.raw.br", asBrotli(prose(1, 256<<10), 5)},
 	} {
 		mustFail(t, Config{Path: saveAs(t, "vm.tar", tarOf(seed, other))}, other.name)
 		mustFail(t, Config{Path: saveAs(t, "vm.zip", zipOf(other, seed))}, other.name)

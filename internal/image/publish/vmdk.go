@@ -18,7 +18,8 @@ const (
 )
 
 var (
-	vmdkExtentLine = lazy.Regexp(`(?m)^\s*(?:RW|RDONLY|NOACCESS)\s.*`)
+	// Any line that quotes a name is an extent's, unless it is a comment or a setting. To pass a damaged one over would shorten the disk.
+	vmdkExtentLine = lazy.Regexp(`(?m)^(?:\s*(?:RW|RDONLY|NOACCESS)\s|[^#="\n]*".+").*`)
 	vmdkExtent     = lazy.Regexp(`^\s*(?:RW|RDONLY)\s+(\d{1,15})\s+(FLAT|VMFS|SPARSE)\s+"([^"]+)"(?:\s+(\d{1,15}))?\s*$`)
 	vmdkEncryption = lazy.Regexp(`(?im)^\s*(?:(?:encryption[\w.]*|keyID)\s*=[ "]*[^\s"]|ddb\.iofilters\s*=.*crypt)`)
 )
@@ -162,6 +163,8 @@ func (c *conversion) openVMDKParts(ctx context.Context, l *layer, text vmdkText)
 	lines := vmdkExtentLine().FindAllString(string(text), -1)
 	if len(lines) == 0 || len(text) == headBytes {
 		return nil, fmt.Errorf("%s is a VMDK descriptor with no extents, or with too many; %s", l.name, convert)
+	} else if len(vmdkText(l.head[len(text):]).extentNames()) > 0 {
+		return nil, fmt.Errorf("%s is a damaged VMDK descriptor, with extents after a zero byte; %s", l.name, downloadAgain)
 	}
 	parts := make([]vmdkPart, len(lines))
 	for i, line := range lines {
@@ -177,7 +180,7 @@ func (c *conversion) openVMDKParts(ctx context.Context, l *layer, text vmdkText)
 func (c *conversion) followExtent(ctx context.Context, descriptor *layer, line string) (part vmdkPart, err error) {
 	fields := vmdkExtent().FindStringSubmatch(line)
 	if fields == nil {
-		return part, fmt.Errorf("%s is a VMDK descriptor with the extent %.100q, and only flat and sparse ones can be read; %s", descriptor.name, strings.TrimSpace(line), convert)
+		return part, fmt.Errorf("%s is a VMDK descriptor with the extent %.100q, and only flat and sparse ones can be read; unless that line is damaged, %s", descriptor.name, strings.TrimSpace(line), convert)
 	}
 	extent, err := c.in.openExtent(ctx, descriptor, fields[3])
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 	"io"
 	"io/fs"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/klauspost/compress/flate"
@@ -73,6 +74,15 @@ func readZip(ctx context.Context, file *rawFile) archiveReader {
 	}
 }
 
+// These are xz's limits for an lzma file.
+const maxLiteralBits, maxUnmarkedLZMA = 4, 256 << 30
+
+// usualDictionary rounds a size up to two significant bits, since xz takes any other for another kind of file. The output is the same.
+func usualDictionary(size uint32) uint32 {
+	step := uint64(1) << max(0, bits.Len32(size)-2)
+	return uint32(min((uint64(size)+step-1)/step*step, math.MaxUint32))
+}
+
 // openZippedLZMA gives xz the header of an lzma file in place of zip's, which has a version, the settings' length and the settings.
 // The program ends with ctx.
 func openZippedLZMA(ctx context.Context, packed io.Reader, entry *zip.File) (io.Reader, error) {
@@ -84,6 +94,10 @@ func openZippedLZMA(ctx context.Context, packed io.Reader, entry *zip.File) (io.
 	if entry.Flags&zipMarksEnd != 0 {
 		size = math.MaxUint64
 	}
+	if literalBits := header[4]%9 + header[4]/9%5; literalBits > maxLiteralBits || size > maxUnmarkedLZMA && size != math.MaxUint64 {
+		return nil, errors.New("xz cannot read LZMA with its settings, so " + unpack)
+	}
+	binary.LittleEndian.PutUint32(header[5:], usualDictionary(binary.LittleEndian.Uint32(header[5:])))
 	xz, err := runXZ(ctx, "lzma", func(program io.Writer) error {
 		_, err := io.Copy(program, io.MultiReader(bytes.NewReader(binary.LittleEndian.AppendUint64(header[4:], size)), packed))
 		return err

@@ -4,6 +4,7 @@ import (
 	"archive/zip"
 	"bytes"
 	"compress/flate"
+	"encoding/binary"
 	"io"
 	"testing"
 
@@ -33,4 +34,18 @@ func TestAZipWithDeflate64OrLZMAIsRead(t *testing.T) {
 	mustDownload(t, Config{Path: saveAs(t, "disk.zip", deflate64Zip(data))}, data)
 	t.Setenv("PATH", "")
 	mustFail(t, lzma, "install the package xz-utils")
+}
+
+// 7-Zip fits the dictionary to a small file, and has settings that xz lacks.
+func TestAZipsLZMASettingsAreNotTakenForDamage(t *testing.T) {
+	data := content(1, 256<<10)
+	archive := lzmaZip(t, data)
+	disk := must.Get(zip.NewReader(bytes.NewReader(archive), int64(len(archive)))).File[1]
+	settings := archive[must.Get(disk.DataOffset())+4:]
+	for _, dictionary := range []uint32{256<<10 + 1, 3 << 20, 5 << 20, 7 << 20} {
+		binary.LittleEndian.PutUint32(settings[1:], dictionary)
+		mustDownload(t, Config{Path: saveAs(t, "disk.zip", archive)}, data)
+	}
+	settings[0] += 5 // from 3 bits of context to 8
+	mustFail(t, Config{Path: saveAs(t, "disk.zip", archive)}, "xz cannot read")
 }
