@@ -2,7 +2,7 @@
 
 ## Who found it
 
-A model, while [testing the fixes of publishing](../testing/b-publish.md).
+A model, while [testing the fixes of publishing](../testing/fixes-of-publishing.md).
 
 ## How it showed
 
