@@ -153,7 +153,7 @@ func (n *Node) undoDrain(ctx context.Context) error {
 		return nil
 	}
 	if err := n.writeDrain(false); err != nil {
-		return err
+		return retry.Later(err)
 	}
 	n.drain.mu.Lock()
 	defer n.drain.mu.Unlock()

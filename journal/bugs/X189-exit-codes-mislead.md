@@ -17,7 +17,9 @@ The origin answered ENOSPC as an internal error. The command checked a contribut
 Every route of an origin answers a full disk or quota as worth retrying, in `statusOf`. `publish --warm` with a contributor's key exits 2 before it
 sends anything.
 
-The lead's other parts, a signal at a job's start and `/readyz` on an immutable folder, were not tried.
+`drain --undo` exited 1 on an immutable data folder. An undo that cannot be saved now exits 75, as a drain does.
+
+A signal at a job's start and `/readyz` on an immutable folder are unchanged: see [the tester's report](../testing/operator-0.5.0.md).
 
 ## Cost
 
@@ -25,4 +27,4 @@ A contributor's `publish --warm` no longer publishes.
 
 ## Test
 
-Both `test/known/fixed/x189-*.sh`.
+The three `test/known/fixed/x189-*.sh`.

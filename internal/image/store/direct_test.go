@@ -20,7 +20,7 @@ func TestOnlyASoundPieceThatThePageCacheLacksIsReadDirectly(t *testing.T) {
 	}
 	table := s.table.Load()
 	at := table.entries.find(keyOf(name))[0].location
-	table.packs[at.pack].file.Evict()
+	must.Pass(t, table.packs[at.pack].file.Evict())
 	if !s.Uncached(name) {
 		t.Skip("the temporary folder cannot be read directly")
 	}

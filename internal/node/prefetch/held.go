@@ -36,8 +36,22 @@ type Watch interface {
 // stock is what is known of an image's pieces in the cache.
 type stock struct {
 	sample  []piece.Name // nil until it is taken
-	watch   Watch        // on the index and a share; may be nil
+	watch   *shareWatch  // on the index and a share; may be nil
 	watched grid.Share
+}
+
+// shareWatch outlasts the watches that each pass makes anew, so that the share stays spared. It needs Placer.mu.
+type shareWatch struct {
+	Watch
+	sparers int
+}
+
+func (w *shareWatch) replace(next Watch) {
+	for range w.sparers {
+		next.Spare(true)
+	}
+	w.Close()
+	w.Watch = next
 }
 
 func (s stock) watches(share grid.Share) bool { return s.watch != nil && s.watched == share }
@@ -50,7 +64,7 @@ func (s stock) close() {
 	}
 }
 
-// Spare has an image's share evicted last, until it is released or placed again.
+// Spare has an image's share evicted last, until it is released.
 func (p *Placer) Spare(digest piece.Name) (release func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -60,7 +74,13 @@ func (p *Placer) Spare(digest piece.Name) (release func()) {
 	}
 	watch := p.placings[i].watch
 	watch.Spare(true)
-	return func() { watch.Spare(false) }
+	watch.sparers++
+	return func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		watch.Spare(false)
+		watch.sparers--
+	}
 }
 
 // Held names the images whose shares are still in the cache, though they have been displaced or await another pass.
@@ -163,8 +183,12 @@ func (p *Placer) watchShare(g *placing, share grid.Share, refs []piece.Ref) {
 		watch.Close()
 		return
 	}
-	g.close()
-	g.watch, g.watched = watch, share
+	if g.watch == nil {
+		g.watch = &shareWatch{Watch: watch}
+	} else {
+		g.watch.replace(watch)
+	}
+	g.watched = share
 }
 
 // takeSample gives an image a sample, unless it has one or its index is not in the cache.

@@ -101,7 +101,14 @@ func holdMetadata(path string) {
 		return
 	}
 	for i := range attributes {
-		_ = unix.Setxattr(path, "user.reserve"+strconv.Itoa(i), make([]byte, attributeSize), unix.XATTR_CREATE) // it is there already, or there is no room
+		// A full btrfs looks for room for milliseconds before it refuses an attribute, even one that is there already.
+		name := "user.reserve" + strconv.Itoa(i)
+		if _, absent := unix.Getxattr(path, name, nil); absent == nil {
+			continue
+		}
+		if err := unix.Setxattr(path, name, make([]byte, attributeSize), 0); err != nil {
+			return
+		}
 	}
 }
 

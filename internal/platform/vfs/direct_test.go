@@ -54,7 +54,7 @@ func TestNeitherAskingNorReadingDirectlyFillsThePageCache(t *testing.T) {
 	file, direct, _ := directFile(t)
 	const offset = 70_000
 	buf := make([]byte, 10_000)
-	file.Evict()
+	must.Pass(t, file.Evict())
 	if !direct.Uncached(offset, len(buf)) {
 		t.Skip("the kernel has kept the file's pages")
 	}

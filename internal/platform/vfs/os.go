@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"math"
@@ -93,8 +94,16 @@ func (f *osFile) StartSync() {
 	}
 }
 
-func (f *osFile) Evict() {
-	_ = f.control(func(fd int) error { return unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED) }) // it fails only for what is no file
+// Evict must wait for the dirty blocks, since one of them keeps a whole large folio in memory.
+func (f *osFile) Evict() error {
+	return f.control(func(fd int) error {
+		err := unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+		if errors.Is(err, errors.ErrUnsupported) {
+			err = unix.Fdatasync(fd)
+		}
+		_ = unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED) // it fails only for what is no file
+		return err
+	})
 }
 
 func (f *osFile) FreePreallocated() {

@@ -58,8 +58,9 @@ type File interface {
 	// Stored reports whether the device has taken these bytes, so that Sync needs no new write to make them durable.
 	// It reads them from the device, and is false in doubt.
 	Stored(off, length int64) bool
-	// Evict drops the file's clean pages from memory. They may hold bytes that the device failed to take.
-	Evict()
+	// Evict drops the file's pages from memory, since they may hold bytes that the device failed to take. It first writes out the
+	// dirty ones, and its error is one that Sync will not report again.
+	Evict() error
 }
 
 // maxWholeFile is many times the largest file that is read whole, which is a catalogue.

@@ -45,8 +45,9 @@ func (w *writer) load(path string, head []byte) bool {
 	if err != nil {
 		return false
 	}
-	if !w.config.Shared {
-		file.Evict() // a sync that failed as the last run ended has left no error to report
+	if !w.config.Shared && file.Evict() != nil { // a sync that failed as the last run ended has left no error to report
+		_ = file.Close()
+		return false
 	}
 	size, sizeErr := file.Size()
 	n, err := file.ReadAt(head, 0)

@@ -32,10 +32,12 @@ func (f *FS) CrashAlone() *FS {
 	return after
 }
 
-func (f *file) Evict() {
+// Evict need write nothing out, since no sector here keeps another in memory.
+func (f *file) Evict() error {
 	f.fs.mu.Lock()
 	defer f.fs.mu.Unlock()
 	f.node.evict()
+	return nil
 }
 
 // Stored writes the file out, as a direct read does.
