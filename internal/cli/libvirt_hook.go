@@ -69,9 +69,12 @@ func (c *libvirtHookCommand) source(e *env, request *hypervisor.DiskRequest) ([]
 	}
 	if restoring, err := disk.Restoring(); err != nil {
 		return nil, err
-	} else if restoring { // the domain may name a tag, which may have moved
+	} else if restoring { // the domain's tag may have moved, and the config file may ask for another kind of disk
 		record, err := disk.vms.Load(c.vm())
-		return []string{"--resume", "--confirmed=false", "--", record.Image}, err
+		return []string{
+			"--resume", "--confirmed=false", fmt.Sprint("--size=", record.Size), fmt.Sprint("--overlay-limit=", record.OverlayLimit),
+			fmt.Sprint("--read-only=", record.ReadOnly), "--", record.Image,
+		}, err
 	}
 	arguments := []string{"--resume=false"}
 	if request.Size != "" {
@@ -122,8 +125,9 @@ func (c *libvirtHookCommand) started(*env, hypervisor.Domain) error {
 		return disk.Forget()
 	case old:
 		return errors.New("the snapshot has the guest's memory, but not its Swarmboot disk; `virsh start` boots the domain anew")
-	case restoring:
-		return errors.New("a restore that failed has left the saved guest's Swarmboot disk in place; start the domain again for a clean one")
+	case restoring: // the new guest is already running, and may have changed the disk
+		return errors.Join(errors.New("a restore that failed has left the saved guest's Swarmboot disk in place; start the domain again for a clean one"),
+			disk.Forget())
 	}
 	return nil
 }
@@ -135,13 +139,9 @@ func (c *libvirtHookCommand) stopped(e *env, domain hypervisor.Domain) error {
 	if !saving {
 		return ignoreOtherDriver(err)
 	}
-	disk, err := c.disk()
-	if err != nil { // libvirt has already saved the guest, so a wrong config file must not stop the note
-		socket, unlinked := os.Readlink(domain.Metadata.Disk.Socket)
-		if unlinked != nil {
-			return errors.Join(err, unlinked)
-		}
-		disk = c.diskOn(nodeapi.Client{Data: filepath.Dir(filepath.Dir(socket))})
+	disk, err := c.stoppedDisk(domain)
+	if err != nil {
+		return err
 	}
 	if err := disk.NoteSave(began); err != nil { // release spares a kept disk too
 		return errors.Join(err, runOverRestart(e, "detach", "--keep", "--ttl=0", "--force=false", c.vm()))
@@ -157,9 +157,9 @@ func ignoreOtherDriver(err error) error {
 	return err
 }
 
-// release ends the disk, unless a saved guest counts on it. If the node stays away or the disk is in use, the node does that later.
-func (c *libvirtHookCommand) release(e *env, _ hypervisor.Domain) error {
-	disk, err := c.disk()
+// release ends the disk, unless a saved guest counts on it. The node does that later if it stays away, the disk is in use or the config file is wrong.
+func (c *libvirtHookCommand) release(e *env, domain hypervisor.Domain) error {
+	disk, err := c.stoppedDisk(domain)
 	if err != nil {
 		return err
 	}
@@ -167,7 +167,7 @@ func (c *libvirtHookCommand) release(e *env, _ hypervisor.Domain) error {
 		return errors.Join(err, disk.EndRestore())
 	}
 	err = c.detach(e)
-	if !errors.Is(err, nodeapi.NodeDown) && !errors.Is(err, nodeapi.InUse) {
+	if !errors.Is(err, nodeapi.NodeDown) && !errors.Is(err, nodeapi.InUse) && !errors.As(err, new(wrongValue)) {
 		return err
 	}
 	record, unread := disk.vms.Load(c.vm())
@@ -197,6 +197,19 @@ func (c *libvirtHookCommand) disk() (hookDisk, error) {
 		return hookDisk{}, wrongValue{err}
 	}
 	return c.diskOn(line.Host.Detach.node()), nil
+}
+
+// stoppedDisk does without the config file if that is wrong, since libvirt has already stopped or saved the guest.
+func (c *libvirtHookCommand) stoppedDisk(domain hypervisor.Domain) (hookDisk, error) {
+	disk, err := c.disk()
+	if err == nil {
+		return disk, nil
+	}
+	socket, unlinked := os.Readlink(domain.Metadata.Disk.Socket)
+	if unlinked != nil {
+		return disk, errors.Join(err, unlinked)
+	}
+	return c.diskOn(nodeapi.Client{Data: filepath.Dir(filepath.Dir(socket))}), nil
 }
 
 func (c *libvirtHookCommand) diskOn(node nodeapi.Client) hookDisk {

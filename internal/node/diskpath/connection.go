@@ -129,13 +129,17 @@ func (c *connection) set(client *nbd.Client) {
 	c.client, c.next = client, make(chan struct{})
 }
 
+func (c *connection) current() (_ *nbd.Client, changed <-chan struct{}) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.client, c.next
+}
+
 // do repeats a request until the node answers it. That is safe for a write, since the node finishes a closed connection's requests first.
 func (c *connection) do(id uint64, request func(*nbd.Client) error) fuse.Status {
 	var deadline time.Time
 	for {
-		c.mu.Lock()
-		client, next := c.client, c.next
-		c.mu.Unlock()
+		client, next := c.current()
 		abandoned, held := c.waiting.state(id)
 		if abandoned {
 			return fuse.EIO

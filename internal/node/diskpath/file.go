@@ -178,7 +178,7 @@ func (f *file) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, 
 	if len(p) == 0 {
 		return 0, fuse.Status(syscall.ENOSPC)
 	}
-	if status := f.claim(in.Fh, in.Pid, in.WriteFlags&fuse.WRITE_CACHE != 0); !status.Ok() {
+	if status := f.claim(in.Fh, in.Pid, writesBack(in)); !status.Ok() {
 		return 0, status
 	}
 	write := (*nbd.Client).WriteAt

@@ -24,6 +24,9 @@ type pages struct {
 // fillsPage tells a read for the cache from a program's own, which names its owner.
 func fillsPage(in *fuse.ReadIn) bool { return in.ReadFlags&fuse.READ_LOCKOWNER == 0 }
 
+// writesBack tells the write of a mapped page from a program's own.
+func writesBack(in *fuse.WriteIn) bool { return in.WriteFlags&fuse.WRITE_CACHE != 0 }
+
 // cover comes before each read for the cache.
 func (p *pages) cover() error {
 	p.mu.Lock()
@@ -32,7 +35,7 @@ func (p *pages) cover() error {
 		return nil
 	}
 	recalled, end, err := p.lease()
-	if recalled == nil {
+	if err != nil {
 		return err
 	}
 	p.end = &end
@@ -45,7 +48,7 @@ func (p *pages) cover() error {
 			p.end = nil
 		}
 		p.mu.Unlock()
-		if current { // a read that this lease has covered has its page locked, so the kernel waits for it and drops it too
+		if current && p.isOpen() { // a read that this lease has covered has its page locked, so the kernel waits for it and drops it too
 			p.drop()
 		}
 	}()

@@ -57,7 +57,14 @@ func newRelay(ctx context.Context, m mounted, node Node, giveUp func()) (*relay,
 	r.node.countOpens(open)
 	r.node.reclaim = slices.ContainsFunc(handles.rows, handle.holds)
 	root := newFile(m.File, r.node, handles, func(cause error) { node.NoteRefusal(ctx, cause) })
-	root.pages.lease = func() (<-chan struct{}, func(), error) { return node.Lease(ctx, m.Socket) }
+	root.pages.lease = func() (<-chan struct{}, func(), error) {
+		_, redialled := r.node.current()
+		recalled, end, err := node.Lease(ctx, m.Socket)
+		if recalled == nil { // the next node may grant leases, and would know nothing of these pages
+			return redialled, func() {}, err
+		}
+		return recalled, end, nil
+	}
 	root.inheritAttributes(m.access)
 	r.protocol = fuse.NewProtocolServer(root, &fuse.MountOptions{
 		MaxWrite: maxWrite, MaxBackground: 64, DisableXAttrs: true, ExplicitDataCacheControl: true,
@@ -162,7 +169,10 @@ func (r *relay) pass(request []byte) bool {
 	if header.Opcode == opInterrupt {
 		return true
 	}
-	r.node.waiting.begin(header)
+	// Stores to a mapping have already succeeded, so their write-back outlasts the thread that began it, which may be exiting.
+	if header.Opcode != opWrite || !writesBack(write) {
+		r.node.waiting.begin(header)
+	}
 	_, held := r.node.waiting.state(header.Unique)
 	switch {
 	case r.pipeline == nil || held:

@@ -1,0 +1,25 @@
+# N2251: a mapping stays old after the node's upgrade
+
+## Who found it
+
+A model that tested the fixes of files and of the libvirt hook.
+
+## How it showed
+
+A `--file` was mapped under a node of 0.5.0. After that node's upgrade, the mapping still missed writes through the socket.
+
+## Cause
+
+The old node grants no lease, so nothing ever had those pages dropped.
+
+## Fix
+
+Pages without a lease are dropped when the connection to the node ends.
+
+## Test
+
+`test/known/fixed/n2251-*.sh`, which fails without the fix.
+
+## Cost
+
+They are loaded again after each restart of a node of 0.5.0.
