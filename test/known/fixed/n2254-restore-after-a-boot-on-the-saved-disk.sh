@@ -7,7 +7,7 @@
 # This boot sector copies itself to the next sector, and halts.
 python3 -c 'open("boot", "wb").write(bytes.fromhex("31c08ec0bb007cb80103b90200b600cd13f4ebfd").ljust(510, b"\0") + b"\x55\xaa" + bytes(65024))'
 chmod 644 boot
-domain web /run/vms/web.sock && io "write -s $W/boot 0 64k" && virsh -q save web "$W/memory" || exit 2
+domain web /run/vms/web.sock && virsh -q suspend web && io "write -s $W/boot 0 64k" && virsh -q save web "$W/memory" || exit 2
 virsh -q domrename web other && ! virsh -q restore "$W/memory" && virsh -q domrename other web || exit 2
 # Another of the host's hooks, which is called first and lasts until the guest has written.
 cat >/etc/libvirt/hooks/qemu.d/earlier <<'END'
@@ -19,7 +19,7 @@ chmod +x /etc/libvirt/hooks/qemu.d/earlier
 [ "$CONTROL" = 1 ] || virsh -q start web 2>&1 | grep 'a restore that failed' || exit 2
 chmod -x /etc/libvirt/hooks/qemu.d/earlier
 if virsh -q restore "$W/memory"; then
-  io 'read -P 0 512 64k' || wrong "the saved memory runs on a disk that another boot has changed"
+  io 'read -P 0 -s 512 -l 512 0 64k' || wrong "the saved memory runs on a disk that another boot has changed"
 else
   virsh -q start web || wrong "the domain does not boot anew"
 fi
