@@ -35,3 +35,4 @@ or a dead program's write could land on a later one.
 ## Test
 
 The three `test/known/fixed/x133-*.sh`, which fail without the fixes, `TestAGuestOutlivesItsFilesServer` and `TestNoRequestOvertakesAKilledProcesssWrite`.
+`test/known/x133-*.sh` shows the rest.
