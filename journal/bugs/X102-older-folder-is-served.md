@@ -36,5 +36,22 @@ write. A mapped page needs none.
 ## Still open
 
 If the node has lost `/dev/shm` and its data folder goes back, it starts from the very files that it would have if it had not run since the copy. A guest that
-reconnects says nothing of its writes, so no rule can refuse the one disk and serve the other. `test/known/x102-*.sh` shows it. If only the disk's own folder goes back,
-a copy of the watermark elsewhere in the data folder could tell. That was not built.
+reconnects says nothing of its writes, so no rule can refuse the one disk and serve the other. `test/known/x102-*.sh` shows it.
+
+Two narrower cases are open too, and can be fixed:
+
+- Without `/dev/shm`, only `vms/VM` or `vms/` goes back.
+- **Even with `/dev/shm`**, the copy is from before the guest connected. It has no marker of the guest, so the disk counts as unused,
+  and the guest reconnects and reads old bytes. To see it, make the script's copy before `qemu-io` starts.
+
+## Built, and not merged
+
+For the first case, each raise of the watermark also wrote 16 checksummed bytes, unsynced, to a file at the top of the data folder.
+Its name had the boot ID, so that it could not count after a power loss. A failed write only made it lag, so it could refuse a short
+log, but never outweighed a receipt. It was not mapped, since a store into a page of a full file system would crash the node.
+
+For the second, a disk that had gone back got the fence of `attach --socket` before its watermark was lowered.
+
+A script for each case failed without its fix and passed with it. The node's packages, `test/formats`, eight history tests and 140
+scripts of fixed bugs passed. But on six overloaded cores, `test/e2e` and the scripts of N1781, N1728 and one of X133 ran out of time.
+The cause was not found before the release's last CI run, so the change was left out.

@@ -41,3 +41,7 @@ The script's store needs 20 KiB for its first removal, and has only 4 KiB that a
 
 Padding each record with 32 KiB of spaces, to be cut off in place, was built too, since every backup has the records. It passed the
 script, but not with a store that 352526e had written. It was not kept: it is a second reserve, and an origin reads every record each second.
+
+Keeping those 20 KiB in the file system's metadata was tried on full file systems, and not built into the origin. Extended attributes
+and short symbolic links held them on tmpfs and btrfs. ext4 took no attribute of 1 KiB, and 79 links of 366. XFS took neither, nor
+an empty file, and allowed only a rename. So it would pass the script, which uses tmpfs, and fail on the usual disks.
