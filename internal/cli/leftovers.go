@@ -41,20 +41,16 @@ func errLeftovers(left []leftover) error {
 
 // diskUsers finds a job's leftovers.
 type diskUsers struct {
-	node    nodeapi.Client
-	disk    nodeapi.Disk // as last seen
-	file    diskPath
-	commits bool      // the node then refuses a disk that is in use, and a cancel while it is away must not fail the job
-	fresh   bool      // the node has answered the last look
-	active  time.Time // when a client last read or wrote between two looks
+	node   nodeapi.Client
+	disk   nodeapi.Disk // as last seen
+	file   diskPath
+	fresh  bool      // the node has answered the last look
+	active time.Time // when a client last read or wrote between two looks
 }
 
 // await gives those that use the disk time to go, and those that are starting time to reach it. It returns the ones that stay.
 // A job that has used its disk and leaves nothing behind pays for one call to the node.
 func (u *diskUsers) await(ctx context.Context, descendants func() []process.ID) []leftover {
-	if !u.sharesPIDs() && !u.commits {
-		u.awaitNode(ctx)
-	}
 	deadline := time.Now().Add(leftoverTimeout)
 	for quiet := 0; ; quiet++ {
 		remaining := descendants()
@@ -80,15 +76,6 @@ func (u *diskUsers) await(ctx context.Context, descendants func() []process.ID) 
 			return []leftover{{remaining[0].PID, remaining[0].Name()}}
 		}
 		return users
-	}
-}
-
-// awaitNode waits out a restart, for a job in a container: only the node can see its guests outside.
-func (u *diskUsers) awaitNode(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, nodeapi.Timeout)
-	defer cancel()
-	for again := true; again; {
-		again = u.look(ctx) && !u.fresh && retry.Sleep(ctx, redialEvery)
 	}
 }
 

@@ -238,6 +238,7 @@ func (c *runCommand) runJob(e *env, disk nodeapi.Disk, file diskPath, trouble *t
 	defer stopWatching()
 	running, stopReporting := context.WithCancel(context.Background())
 	defer stopReporting()
+	var unheard error // why the node could not say whether the job has left a guest
 	code, err = process.Run(e.ctx, c.Command.withDisk(e, disk, file), process.Hooks{
 		Started: func() {
 			if c.Resume {
@@ -246,16 +247,31 @@ func (c *runCommand) runJob(e *env, disk nodeapi.Disk, file diskPath, trouble *t
 		},
 		Succeeded: func(descendants func() []process.ID) {
 			stopWatching()
-			if e.ctx.Err() == nil { // a job that was told to stop has failed already
-				left = (&diskUsers{node: c.node(), commits: c.Commit != "", file: file, disk: *cmp.Or(trouble.disk, &disk)}).await(e.ctx, descendants)
+			if e.ctx.Err() != nil { // a job that was told to stop has failed already
+				return
 			}
+			users := diskUsers{node: c.node(), file: file, disk: *cmp.Or(trouble.disk, &disk)}
+			// Only the node sees guests outside a job's container. For a commit it refuses a disk in use anyway, and a cancel here would delete that.
+			if users.disk.Job != 0 && !users.sharesPIDs() && c.Commit == "" {
+				unheard = c.awaitNode(e, disk.VM)
+			}
+			left = users.await(e.ctx, descendants)
 		},
 	})
+	if unheard != nil && code == 0 && len(left) == 0 {
+		e.stderr.fail(fmt.Errorf("the command exited with 0, but only the node can tell whether it has left a guest outside its container: %w", unheard))
+		code = exitRetry
+	}
 	// A server that ended before the node was back would count as a guest that had lost its disk. The job has its verdict by now, so a cancel stops only the commit.
 	if file != "" && c.Commit != "" && err == nil && code == 0 {
-		_, _ = overRestart(e.ctx, e, time.Time{}, func() (*nodeapi.Disk, error) { return c.node().Disk(e.ctx, disk.VM) })
+		_ = c.awaitNode(e, disk.VM) // the job's end reports a node that stays away
 	}
 	return code, left, err
+}
+
+func (c *runCommand) awaitNode(e *env, vm string) error {
+	_, err := overRestart(e.ctx, e, time.Time{}, func() (*nodeapi.Disk, error) { return c.node().Disk(e.ctx, vm) })
+	return err
 }
 
 // reportStart tries until the node has heard. Until then the node would leave the disk as it was, if this process vanished.

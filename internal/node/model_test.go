@@ -29,6 +29,7 @@ type modelDisk struct {
 	client    bool
 	untouched bool     // by any writer since it ceased to be kept
 	whenKept  modelTTL // its time to live until then
+	retimed   bool     // a resume has changed that
 	wrote     bool     // a client has, in this tenancy
 	used      bool     // by a client, since it was made or resumed
 }
@@ -63,6 +64,7 @@ func (d modelDisk) closedTo(actor int) bool {
 func (m model) attach(actor int, a nodeapi.Attach, hostTTL time.Duration) (model, nodeapi.Code) {
 	d := m.disk
 	fresh := a.Fresh || d.phase == absent
+	wasKept := !fresh && (d.phase == kept || d.unclaimed())
 	takesOver := d.phase == kept || d.phase == attached && a.UntilExit
 	switch {
 	case d.closedTo(actor):
@@ -106,6 +108,7 @@ func (m model) attach(actor int, a nodeapi.Attach, hostTTL time.Duration) (model
 	m.tenancies++
 	d.tenancy, d.wrote = m.tenancies, false
 	d.setTTL(a.Lifetime)
+	d.retimed = d.retimed || wasKept && d.modelTTL != d.whenKept
 	if fresh && !d.ttlSet && hostTTL != 0 {
 		d.ttl, d.ttlSet = hostTTL, true
 	}
@@ -153,6 +156,9 @@ func (m model) detach(actor int, r nodeapi.Detach) (model, nodeapi.Code) {
 			m.disk.lengthenTTL(d.whenKept)
 		}
 		m.disk.setTTL(r.Lifetime)
+		if was := d.whenKept; r.ID != "" && d.retimed && was.ttlSet && !was.ttlChosen && was.ttl == m.disk.ttl {
+			m.disk.modelTTL = was // such a keep undoes the resume
+		}
 		return m.leave(true), ""
 	case !r.Discard && d.unclaimed():
 		return m.keepAgain(), ""
@@ -214,7 +220,7 @@ func (m model) asLeft() model {
 }
 
 func (m model) leave(keep bool) model {
-	m.disk.phase, m.disk.client = kept, false
+	m.disk.phase, m.disk.client, m.disk.retimed = kept, false, false
 	if !keep {
 		m.disk = modelDisk{}
 	}

@@ -19,12 +19,12 @@ The server gives its number of opens through `statfs`, and `run` goes by that wh
 first waits for the node, so the server signs off.
 
 The first fix still believed a node that answered. Under load, one more job failed so, just after a restart of the node. Now a job's
-own server counts only while a file is open, and `run` waits for it to sign off before ending it. No script holds that moment.
+own server counts only while a file is open, and `run` waits for it to sign off before ending it.
 The first fix also caused N2222.
 
 ## Test
 
-`test/known/fixed/n2161-*.sh`, which fails without the fix.
+`test/known/fixed/n2161-*.sh`. One fails without the first fix, and the other without either half of the second.
 
 ## Cost
 

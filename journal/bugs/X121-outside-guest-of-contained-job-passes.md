@@ -18,7 +18,7 @@ guest.
 The node sees them all, and applies the same rule for it: a disk's `guests` may write, and are no older than the job.
 
 Two cases were left. A file's server from before the job counted as an onlooker, and now counts whatever its age. And a node that was restarting
-could name no guest, so such a job now waits for it. After an outage of over 15 s it still passes, unless it commits.
+could name no guest, so such a job now waits for it. A longer outage is [N2262](N2262-contained-job-passes-over-long-outage.md).
 `x121-contained-job-misses-more-guests.sh` fails without these.
 
 ## Test

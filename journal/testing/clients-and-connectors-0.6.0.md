@@ -33,7 +33,5 @@ Each has a file in [bugs](../bugs). All but N2172 are fixed.
 - If `run --resume` is killed before the node hears that the job has begun, the disk is kept again under its socket's old name.
   A guest outside the job could then return as in N2160.
 - If the node is away when a job ends, `run` can miss a leftover that connected in the last second and has the disk only in a variable.
-- `TestADisksLifeFollowsTheModel` fails with `-life-seed 104`, which CI does not run. Its model lacks the rule by which a keep with an
-  `id` makes a `ttl` a default again.
 - A write to a saved domain's disk, after `attach --resume`, does not stop the restore.
 - A job ran to its end before `--commit` refused a `--min-origins` above the number of origins.

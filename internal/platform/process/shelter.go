@@ -69,7 +69,7 @@ func (s *shelter) follow() {
 	}
 	switch front, err := unix.IoctlGetInt(s.terminal, unix.TIOCGPGRP); {
 	case err != nil: // the terminal has gone, so the question will fail
-	case front == unix.Getpgrp():
+	case front == unix.Getpgrp(), front != s.group() && lentByOurGroup(front):
 		s.lent = true
 		s.giveTo(s.group())
 	case front == s.group(): // Ctrl-Z
@@ -81,6 +81,13 @@ func (s *shelter) follow() {
 		_ = unix.Kill(os.Getpid(), syscall.SIGTERM)
 	}
 	_ = unix.Kill(-s.group(), syscall.SIGCONT) // likewise
+}
+
+// lentByOurGroup reports whether a group is the shelter of another of our caller's jobs, which will take the terminal back if it asks again.
+func lentByOurGroup(group int) bool {
+	leader, _ := statOf(group) // if either has gone, no group matches
+	lender, _ := statOf(leader.PPID)
+	return lender.PGRP != 0 && lender.PGRP == unix.Getpgrp()
 }
 
 // stopOwnGroup shows the job as stopped in its shell, and reports whether it was continued. The kernel stops no group that has lost its shell.

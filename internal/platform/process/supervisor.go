@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 	"time"
 
@@ -137,11 +138,18 @@ func (sv *supervisor) claim(signals signalSet) signalSet {
 }
 
 func (sv *supervisor) lookAtHandlers() {
+	awaited := mayAwaitSignals(sv.command)
 	handled, err := signalsOf(sv.command, "SigCgt:", "SigBlk:", "SigIgn:")
-	if err != nil || !procIsOurs() {
+	if err != nil || !procIsOurs() || awaited || mayAwaitSignals(sv.command) {
 		handled = setOf(passedOn...)
 	}
 	sv.handled = new(handled | *cmp.Or(sv.handled, new(signalSet)))
+}
+
+// mayAwaitSignals reports whether a process may be in sigwait, as tini is. Its status then shows those signals as not blocked.
+func mayAwaitSignals(pid int) bool {
+	call, err := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", pid))
+	return err != nil || strings.HasPrefix(string(call), fmt.Sprint(unix.SYS_RT_SIGTIMEDWAIT, " "))
 }
 
 // mayHaveHandled is false for a signal that would have ended the command, so that a second copy cannot matter.

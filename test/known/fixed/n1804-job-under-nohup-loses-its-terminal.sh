@@ -1,6 +1,6 @@
 #!/bin/bash
 # N1804: a job under nohup that asked on the terminal, as sudo and ssh do, stopped for ever. Once it has the terminal, Ctrl-C and a
-# hang-up must still fail it (N1700).
+# hang-up must still fail it (N1700), and another job of the same script must be able to ask (N2263).
 [ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net --mount bash "$0" "$@"
 { ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
 PORT=7400
@@ -38,6 +38,9 @@ shell.type(job("cancelled", forever) + "\n"); answer("cancelled"); shell.type("\
 shell.type(job("paused", "read -r line <pipe") + "\n"); os.mkfifo("pipe"); answer("paused")
 with open("pipe", "w") as pipe: shell.type("\x1a"); shell.shows("Stopped"); shell.type("fg\n"); pipe.write("go\n")
 shell.file("paused.code", "0")
+job("first", "until [ -e second.code ]; do sleep .1; done"); job("second")
+open("both", "w").write("sh first & until [ -s first.got ]; do sleep .1; done; sh second; wait")
+shell.type("nohup sh both >>job.log 2>&1\n"); answer("first"); answer("second"); shell.file("second.code", "0"); shell.file("first.code", "0")
 shell.type(job("cut", forever) + "\n"); answer("cut"); os.close(shell.keys); shell.keys = None; shell.file("cut.code", "129")
 END
 timeout 200 python3 terminal.py "$SB" || wrong "$(cat job.log ./*.code)"

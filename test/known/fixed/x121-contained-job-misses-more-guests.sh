@@ -20,6 +20,6 @@ job --vm other
 stdbuf -oL qemu-io -f raw -c 'write 0 64k' -c 'sleep 200000' "$(cat uri)" >guest.log 2>&1 &
 await 30 grep -q wrote guest.log || broken "the guest"
 stop 1; touch go; await 30 test ! -e go || broken "the job's end"
-await 4 grep -q 'waiting for the node' job.log # which it says only after its verdict
+await 30 grep -q 'waiting for the node' job.log || broken "run does not wait"
 node 1; fails "during the node's restart"
 right "both jobs have failed"
