@@ -43,6 +43,16 @@ The storms are the referee's, as in [the manual](../docs/performance.md). None h
 
 In 0.6.0's third run there, the VM waited 22 s for its processors, against under 2 s in each other run.
 
+| At e7f20b70 | 0.6.0 | 0.5.0 |
+|---|---|---|
+| `landing`, whole wait | 10.50, 10.56, 10.72 | 11.30, 10.26, 10.20 |
+| Its time until bootable | 3.98, 3.86, 3.79 | 3.85, 3.74, 3.75 |
+| `private`, slowest boot | 12.23, 11.56, 12.20 | 18.63, 12.30, 11.87 |
+| `paused`, slowest boot | 31.01, 38.91, 15.01 | 62.94, 37.72, 26.93 |
+| Its worst read | 0.56, 0.66, 0.51 | 1.45, 0.76, 1.14 |
+
+In those runs of `paused` the VM's processors waited 200 to 1,400 s in all for their host, so they compare nothing.
+
 Two costs show. Small buffered reads of a file take 8 to 15 times as long, since a file [has no page cache](bugs/N1506-open-brings-back-old-bytes.md) any more.
 A change on a lone origin takes about 3 ms more, probably because it [saves its log twice](bugs/X112-damaged-lone-log.md).
 A third is hidden in `landing`, where reading the source takes as long as the origin's check: an overlay is [bootable later](bugs/X113-bootable-before-whole.md).

@@ -56,7 +56,8 @@ func (o *Origin) reconcile() error {
 	if err := o.look(); err != nil || o.estranged() != nil || !o.farm.Status().Awake {
 		return err
 	}
-	return errors.Join(o.bury(), o.takeStrays(o.ctx))
+	catchUp := func() bool { return o.confirm(o.ctx) == nil && o.bury() == nil }
+	return errors.Join(o.bury(), o.takeStrays(o.ctx), o.store.AnswerQuestions(catchUp))
 }
 
 // bury marks the folder as this farm's, and writes the tombstones that it lacks. gc and the programs beside the origin go by them.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
@@ -12,6 +13,9 @@ import (
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs"
 )
+
+// confirmTimeout outlasts the origin's next look at its store, and an election.
+const confirmTimeout = 10 * time.Second
 
 // local is a store on this machine.
 type local struct {
@@ -32,6 +36,8 @@ type Catalogue interface {
 	LookUp(name string) (store.Record, error)
 	// Propose says why a record's name is not free, or returns the record to write, and whether that is the catalogue's own.
 	Propose(store.Record) (_ store.Record, agreed bool, _ error)
+	// MayLag reports whether other members can change names without this store's origin, which catches up when it is asked.
+	MayLag() (bool, error)
 	// Await returns a record that has been written as the farm has bound it, or says why it has not.
 	// With a refusal, it returns the record under which the farm would keep the image.
 	Await(context.Context, store.Record) (store.Record, error)
@@ -43,6 +49,8 @@ type noCatalogue struct{}
 func (noCatalogue) LookUp(string) (store.Record, error) { return store.Record{}, store.ErrNotFound }
 
 func (noCatalogue) Propose(r store.Record) (store.Record, bool, error) { return r, false, nil }
+
+func (noCatalogue) MayLag() (bool, error) { return false, nil }
 
 func (noCatalogue) Await(_ context.Context, r store.Record) (store.Record, error) { return r, nil }
 
@@ -150,6 +158,9 @@ func (l *local) Finish(ctx context.Context, r store.Record) (store.Record, error
 // propose withdraws a record that the farm refuses, since a failure must share nothing. One that an earlier publish has written stays.
 func (l *local) propose(ctx context.Context, r store.Record) (store.Record, error) {
 	l.Keep(r.Digest) // Until Close, the origin gives the image no other name.
+	if err := l.confirmRepeat(ctx, r); err != nil {
+		return r, err
+	}
 	_, earlier := l.store.Image(r.Name)
 	r, err := l.bind(ctx, r)
 	if err != nil {
@@ -166,6 +177,23 @@ func (l *local) propose(ctx context.Context, r store.Record) (store.Record, erro
 		return r, retry.Later(errors.Join(kept, err))
 	}
 	return r, refusal
+}
+
+// confirmRepeat makes sure that a name which the catalogue has is not removed. A new name needs no such check, since it goes through the log.
+func (l *local) confirmRepeat(ctx context.Context, r store.Record) error {
+	if _, err := l.names.LookUp(r.Name); errors.Is(err, store.ErrNotFound) {
+		return nil
+	}
+	if lags, err := l.names.MayLag(); err != nil || !lags {
+		return err
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, confirmTimeout,
+		retry.Later(fmt.Errorf("the store's origin has yet to confirm that %s still stands, which needs a majority", r.Name)))
+	defer cancel()
+	if err := l.AwaitOrigin(ctx); err != nil {
+		return err
+	}
+	return l.checkName(ctx, r)
 }
 
 func (l *local) checkName(ctx context.Context, r store.Record) error {
