@@ -51,7 +51,8 @@ In 0.6.0's third run there, the VM waited 22 s for its processors, against under
 | `paused`, slowest boot | 31.01, 38.91, 15.01 | 62.94, 37.72, 26.93 |
 | Its worst read | 0.56, 0.66, 0.51 | 1.45, 0.76, 1.14 |
 
-In those runs of `paused` the VM's processors waited 200 to 1,400 s in all for their host, so they compare nothing.
+In those runs of `paused` the VM's processors waited 200 to 1,400 s in all for their host, so they compare nothing. It was timed once more, at 87f995b7,
+with waits of under 4 s. The slowest boots took 9.72, 8.96 and 8.35 against 16.13, 9.20 and 8.48, and the worst reads 0.26, 0.30 and 0.34 against 0.39, 0.12 and 0.37.
 
 Two costs show. Small buffered reads of a file take 8 to 15 times as long, since a file [has no page cache](bugs/N1506-open-brings-back-old-bytes.md) any more.
 A change on a lone origin takes about 3 ms more, probably because it [saves its log twice](bugs/X112-damaged-lone-log.md).
