@@ -42,7 +42,7 @@ Two narrower cases are open too, and can be fixed:
 
 - Without `/dev/shm`, only `vms/VM` or `vms/` goes back.
 - **Even with `/dev/shm`**, the copy is from before the guest connected. It has no marker of the guest, so the disk counts as unused,
-  and the guest reconnects and reads old bytes. To see it, make the script's copy before `qemu-io` starts.
+  and the guest reconnects and reads old bytes. `test/known/x102-folder-older-than-its-guest.sh` shows it.
 
 ## Built, and not merged
 
@@ -54,4 +54,5 @@ For the second, a disk that had gone back got the fence of `attach --socket` bef
 
 A script for each case failed without its fix and passed with it. The node's packages, `test/formats`, eight history tests and 140
 scripts of fixed bugs passed. But on six overloaded cores, `test/e2e` and the scripts of N1781, N1728 and one of X133 ran out of time.
+X133's hung in a second run too, and does not without the change, so the change is the likely cause.
 The cause was not found before the release's last CI run, so the change was left out.
