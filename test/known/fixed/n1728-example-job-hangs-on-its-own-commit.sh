@@ -13,10 +13,11 @@ node
 	mkfs.ext4 -q -d data data.raw 16M && "$SB" publish data.raw --name data &&
 		"$SB" publish "${XDG_CACHE_HOME:-$HOME/.cache}/swarmboot-linuxguest/disk.raw" --name debian &&
 		"$EXAMPLES/cloud-init/job" debian data --commit built
-} >first.log 2>&1 || exit 2
+} >first.log 2>&1 || { tail first.log; exit 2; }
 image=built; [ "$CONTROL" != 1 ] || image=debian
 "$EXAMPLES/cloud-init/job" $image data --vm v >second.log 2>&1 & job=$!
-timeout 90 sh -c 'until grep -q login: second.log; do sleep .2; done' || exit 2
-if ! grep -q 'greeting: OK' second.log; then kill $job; wait $job; echo "WRONG: the guest has booted, and skipped the test"; exit 1; fi
-wait $job || exit 2
-echo "right: the second job ran its test"
+# A guest that has run its test may power off before it prompts.
+timeout 90 sh -c "until grep -q login: second.log || ! kill -0 $job 2>/dev/null; do sleep .2; done" || { tail second.log; exit 2; }
+if ! grep -q 'greeting: OK' second.log; then kill $job; wait $job; echo "WRONG: the guest did not run the test: $(tail second.log)"; exit 1; fi
+wait $job || { echo "WRONG: the second job failed: $(tail second.log)"; exit 1; }
+echo "right: the second job ran its test, and prompted $(grep -c login: second.log) times"
