@@ -9,7 +9,7 @@ ip link set lo up || exit 2
 export SB=$1
 W=$(mktemp -d)
 cleanup() {
-	"$SB" detach v --force --discard; kill -9 $(jobs -p); wait; cd /
+	"$SB" detach v --force --discard; kill -9 $(jobs -pr); wait; cd /
 	grep -o " $W/[^ ]* " /proc/mounts | tac | xargs -rn1 umount -l; rm -rf "$W"
 }
 trap 'cleanup >/dev/null 2>&1' EXIT

@@ -5,7 +5,7 @@ set -u
 ip link set lo up || exit 2
 export SB=$(realpath "${1:?path of swarmboot}") CONTROL=${CONTROL:-0}
 W=$(mktemp -d); cd "$W" || exit 2
-trap '{ kill -9 $(jobs -p); wait; cd /; rm -rf "$W"; } 2>/dev/null' EXIT
+trap '{ kill -9 $(jobs -pr); wait; cd /; rm -rf "$W"; } 2>/dev/null' EXIT
 broken() { echo "BROKEN: $*"; tail -n 4 ./*.log; exit 2; }; wrong() { echo "WRONG: $*"; exit 1; }; right() { echo "right: $*"; exit 0; }
 await() { local end=$((SECONDS + $1)); shift; until "$@" >/dev/null 2>&1; do [ $SECONDS -lt $end ] || return 1; sleep .02; done; }
 export SWARMBOOT_CONFIG=$W/sb.toml SWARMBOOT_KEY=$W/k SWARMBOOT_MONITOR=off SWARMBOOT_DATA=$W/n

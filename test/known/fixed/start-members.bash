@@ -4,7 +4,7 @@
 set -u; ip link set lo up
 SB=$(realpath "${1:?path of swarmboot}") CONTROL=${CONTROL:-0}
 W=$(mktemp -d); cd "$W" || exit 2; declare -A PID
-cleanup() { for m in "$W"/fs*/; do fsfreeze -u "$m"; done; kill -9 $(jobs -p); wait; cd /; for m in "$W"/fs*/; do umount -l "$m"; done; rm -rf "$W"; }
+cleanup() { for m in "$W"/fs*/; do fsfreeze -u "$m"; done; kill -9 $(jobs -pr); wait; cd /; for m in "$W"/fs*/; do umount -l "$m"; done; rm -rf "$W"; }
 trap 'cleanup 2>/dev/null' EXIT
 broken() { echo "BROKEN: $*"; tail -n 4 ./*.log; exit 2; }; wrong() { echo "WRONG: $*"; exit 1; }; right() { echo "right: $*"; exit 0; }
 await() { local end=$((SECONDS + $1)); shift; until "$@" >said 2>&1; do [ $SECONDS -lt $end ] || return 1; sleep .1; done; }

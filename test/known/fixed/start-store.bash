@@ -3,7 +3,7 @@
 [ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net --mount bash "$0" "$@"
 set -u; ip link set lo up || exit 2
 SB=$(realpath "${1:?path of swarmboot}") CONTROL=${CONTROL:-0}; W=$(mktemp -d) && cd "$W" || exit 2; declare -A PID
-cleanup() { kill -9 $(jobs -p); wait; cd /; findmnt -rno TARGET | grep "^$W/" | xargs -r umount -l; rm -rf "$W"; }
+cleanup() { kill -9 $(jobs -pr); wait; cd /; findmnt -rno TARGET | grep "^$W/" | xargs -r umount -l; rm -rf "$W"; }
 trap 'cleanup 2>/dev/null' EXIT
 broken() { echo "BROKEN: $*"; tail -n 4 said ./*.log; exit 2; }; wrong() { echo "WRONG: $*"; exit 1; }; right() { echo "right: $*"; exit 0; }
 sb() { "$SB" "$@" >said 2>&1; }

@@ -3,7 +3,7 @@
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed.
 set -u
 SB=$(realpath "${1:?path of swarmboot}"); W=$(mktemp -d); cd "$W" || exit 2
-trap '{ kill $(jobs -p); wait; cd /; rm -rf "$W"; } 2>/dev/null' EXIT
+trap '{ kill $(jobs -pr); wait; cd /; rm -rf "$W"; } 2>/dev/null' EXIT
 A=127.0.0.1:29110 B=127.0.0.1:29111; : >empty.toml; export SWARMBOOT_CONFIG=$W/empty.toml SWARMBOOT_KEY=$W/k SWARMBOOT_MONITOR=off
 "$SB" keygen --out k >/dev/null 2>&1 || exit 2
 for origin in $A $B; do "$SB" origin --listen "$origin" --peers $A,$B --store "s${origin#*:}" 2>/dev/null & done

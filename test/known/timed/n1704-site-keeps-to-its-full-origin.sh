@@ -11,7 +11,7 @@
 ip link set lo up || exit 2
 export SB=$1 CONTROL=${CONTROL:-0}
 W=$(mktemp -d); cd "$W" || exit 2; declare -A PID
-trap '{ fsfreeze -u "$W/fs"; kill -9 $(jobs -p); wait; cd /; umount -l "$W/fs"; rm -rf "$W"; } >/dev/null 2>&1' EXIT
+trap '{ fsfreeze -u "$W/fs"; kill -9 $(jobs -pr); wait; cd /; umount -l "$W/fs"; rm -rf "$W"; } >/dev/null 2>&1' EXIT
 mount -t tmpfs none /dev/shm || exit 2
 : >sb.toml
 export SWARMBOOT_CONFIG=$W/sb.toml SWARMBOOT_KEY=$W/key SWARMBOOT_MONITOR=off SWARMBOOT_ORIGINS=127.0.0.1:7000
