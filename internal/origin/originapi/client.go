@@ -122,7 +122,7 @@ func (c *Client) dial(ctx context.Context, _, addr string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn := tls.Client(ownedConn{raw, context.AfterFunc(c.life, func() { raw.Close() })}, c.transport.TLSClientConfig)
+	conn := tls.Client(ownedConn{gate.Paced(raw), context.AfterFunc(c.life, func() { raw.Close() })}, c.transport.TLSClientConfig)
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	watch := c.ring.Watcher()

@@ -1,20 +1,20 @@
 #!/bin/bash
 # N2221. A publish over a link of 2 Mb/s with a deep queue exits 75, although both origins are up and its bytes keep arriving.
 # CONTROL=1 gives the link 50 Mb/s.
-# Shows only sometimes.
 [ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net "$0" "$@"
 ip link set lo up mtu 1500 || exit 2
 PORT=7400
-. "$(dirname "$0")/farm.bash"
+. "$(dirname "$0")/../farm.bash"
 rate=2mbit; [ "$CONTROL" = 1 ] && rate=50mbit
 unshare --net sleep 200 & builder=$!
 await 10 sh -c "[ \$(readlink /proc/$builder/ns/net) != \$(readlink /proc/self/ns/net) ]" || broken namespace
 there() { nsenter -n -t $builder "$@"; }
 ip link add farm type veth peer name eth0 netns $builder && ip addr add 10.9.0.1/24 dev farm && ip link set farm up &&
   there ip addr add 10.9.0.2/24 dev eth0 && there ip link set eth0 up &&
-  there tc qdisc add dev eth0 root tbf rate $rate burst 64k limit 1m || broken network
+  there tc qdisc add dev eth0 root tbf rate $rate burst 64k limit 4m &&
+  there ip route replace 10.9.0.0/24 dev eth0 congctl reno || broken network # which fills any queue
 A=10.9.0.1:7400 B=10.9.0.1:7401
 farm "$A" "$B"; origin A; origin B; pub first
-head -c 8M /dev/urandom >next.raw
+head -c 5M /dev/urandom >next.raw
 there "$SB" publish next.raw --format raw --name next --early >said 2>&1
 case $? in 0) right "it was published" ;; 75) wrong "$(tail -n 1 said)" ;; *) broken "$(cat said)" ;; esac
