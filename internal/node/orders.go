@@ -34,16 +34,22 @@ type order struct {
 }
 
 // obey starts on an order, unless it has been given before: every origin passes it on.
+// A new check shows that somebody still waits, so a host that was drained when the order came starts on it then.
 func (n *Node) obey(given originapi.WarmOrder) {
 	n.orders.mu.Lock()
 	defer n.orders.mu.Unlock()
 	if i := slices.IndexFunc(n.orders.list, func(o *order) bool { return o.id == given.ID }); i >= 0 {
-		if o := n.orders.list[i]; given.Check > o.asked {
+		o := n.orders.list[i]
+		if given.Check <= o.asked {
+			return
+		}
+		if o.outcome.Error != originapi.WarmDrained {
 			o.asked = given.Check
 			n.coverAbsentees()
 			n.tasks.Go(func() { n.checkAgain(o, given.Check) })
+			return
 		}
-		return
+		n.orders.list = slices.Delete(n.orders.list, i, i+1)
 	}
 	if len(n.orders.list) == originapi.MaxWarmOrders {
 		n.orders.list[0].cancel()
@@ -103,13 +109,15 @@ func (n *Node) carryOut(ctx context.Context, order originapi.WarmOrder, came tim
 	return hot, err
 }
 
-func (all *orders) outcomes(placer *prefetch.Placer, progress int64) map[string]originapi.WarmOutcome {
-	all.mu.Lock()
-	defer all.mu.Unlock()
+func (n *Node) outcomes() map[string]originapi.WarmOutcome {
+	n.orders.mu.Lock()
+	defer n.orders.mu.Unlock()
+	n.absentees.mu.Lock() // so that the share stays that of the hosts that the outcomes name
+	defer n.absentees.mu.Unlock()
 	outcomes := map[string]originapi.WarmOutcome{}
-	for _, o := range all.list {
-		outcome := o.current(placer, progress)
-		outcome.Checked = o.checked
+	for _, o := range n.orders.list {
+		outcome := o.current(n.placer, n.placer.Progress()+n.hotFetched.Load()/prefetch.Batch)
+		outcome.Checked, outcome.Among = o.checked, n.absentees.among
 		outcomes[o.id] = outcome
 	}
 	return outcomes

@@ -72,6 +72,7 @@ func (n *Node) followShare() {
 	}
 	n.swarm.SetPlaced(share)
 	n.placer.SetShare(share)
+	n.absentees.among = n.absentees.listed - originapi.SumHosts(n.absentees.covered)
 }
 
 // absentees are the hosts that are down or out of service. Their rows place their shares only on an order to warm:
@@ -80,13 +81,16 @@ type absentees struct {
 	mu      sync.Mutex
 	now     []string // sorted
 	covered []string // those that have been away ever since an order
+	listed  uint64   // the originapi.SumHosts of the whole roster
+	among   uint64   // that of the hosts that the placer's share does not cover
 }
 
 func (a *absentees) follow(roster []grid.Member) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.now = nil
+	a.now, a.listed = nil, 0
 	for _, m := range roster {
+		a.listed += originapi.SumHosts([]string{m.Addr})
 		if m.Down || m.Drain != "" {
 			a.now = append(a.now, m.Addr)
 		}

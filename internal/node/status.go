@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"swarmboot/internal/node/nodeapi"
-	"swarmboot/internal/node/prefetch"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/swarm/sched"
 )
@@ -72,7 +71,7 @@ func (n *Node) report() originapi.Report {
 	report.VMs = n.disks.Activity()
 	report.Stock = n.stock.observe(stats.Cache.Pieces > 0, n.calm.Busy())
 	report.Busy = n.guestsBusy.Load()
-	report.Images, report.Warmed = n.warmth(), n.orders.outcomes(n.placer, n.placer.Progress()+n.hotFetched.Load()/prefetch.Batch)
+	report.Images, report.Warmed = n.warmth(), n.outcomes()
 	report.Awaiting = n.disks.Awaiting()
 	report.Detached = n.disks.Detached().List() // read last: a VM enters it before it leaves the others
 	return report

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/platform/retry"
@@ -22,8 +24,10 @@ const (
 	MaxWarmOrders = 16
 	warmPoll      = 100 * time.Millisecond
 	// leaverGrace follows a host's leaving during a wait. In that time it returns, if it was the origin that stalled,
-	// or the others report that their shares have grown.
+	// or the others report that their shares have grown. A drain needs none once all hosts have answered for the farm as it now is.
 	leaverGrace = 10 * time.Second
+	// recheckPause spaces the checks while some hosts answer for another farm than the origins list.
+	recheckPause = time.Second
 	// WarmTimeout is how long a wait lasts while no host gets any further.
 	WarmTimeout = 10 * time.Minute
 	// shortestRun tells a node that has restarted from one that keeps doing so.
@@ -67,6 +71,18 @@ type WarmOutcome struct {
 	Progress int64 `json:"progress,omitempty"`
 	// Checked is the latest WarmOrder.Check that the outcome follows.
 	Checked int `json:"checked,omitempty"`
+	// Among is the SumHosts of the hosts that this one counts on to hold their own shares. A host of 0.5.0 gives none.
+	Among uint64 `json:"among,omitempty"`
+	// Drained marks an absent host that is up.
+	Drained bool `json:"drained,omitempty"`
+}
+
+// SumHosts identifies a set of addresses, in any order. The sums of its parts add up to it.
+func SumHosts(addrs []string) (sum uint64) {
+	for _, addr := range addrs {
+		sum += xxh3.HashString(addr)
+	}
+	return sum
 }
 
 // compare ranks what two origins have heard from one host.
@@ -97,6 +113,13 @@ type Warming struct {
 
 // Succeeded reports whether some hosts are up, and all of them are warm.
 func (w Warming) Succeeded() bool { return w.Done && w.Warm > 0 && len(w.Failed) == 0 }
+
+// agreed reports whether every warm host counts on just the hosts that are in service.
+func (w Warming) agreed() bool {
+	serving := slices.DeleteFunc(slices.Collect(maps.Keys(w.hosts)), func(addr string) bool { return w.hosts[addr].State == WarmAbsent })
+	sum := SumHosts(serving)
+	return !slices.ContainsFunc(serving, func(addr string) bool { return w.hosts[addr].State == WarmDone && w.hosts[addr].Among != sum })
+}
 
 // WarmAsOrigin is Client.Warm for an origin, which passes the orders on by itself, and through the others that answer.
 func WarmAsOrigin(ctx context.Context, image store.Record, wait func(Warming) bool, pass func(WarmOrder) WarmProgress, others map[string]*Client) (Warming, error) {
@@ -141,20 +164,29 @@ func warm(ctx context.Context, image catalog.Ref, wait func(Warming) bool, give 
 // awaitOrder asks the hosts again once the last is done, since each report is of an earlier moment.
 func awaitOrder(ctx context.Context, order WarmOrder, wait func(Warming) bool, give func(WarmOrder) (Warming, error)) (Warming, error) {
 	var absent []string
-	var lastLeft time.Time
+	var lastDown, lastDrained, lastCheck time.Time
 	checking := false
 	seen := headway{began: time.Now(), last: time.Now(), hosts: map[string]hostHeadway{}}
 	for first := true; ; first = false {
 		warming, err := give(order) // the origins keep orders only in memory, so each call repeats it
-		if !first && slices.ContainsFunc(warming.Absent, func(addr string) bool { _, was := slices.BinarySearch(absent, addr); return !was }) {
-			lastLeft = time.Now()
+		for _, addr := range warming.Absent {
+			switch _, was := slices.BinarySearch(absent, addr); {
+			case first || was:
+			case warming.hosts[addr].Drained && len(warming.Absent) < len(warming.hosts): // the last host is given time to return
+				lastDrained = time.Now()
+			default:
+				lastDown = time.Now()
+			}
 		}
-		absent, warming.Done = warming.Absent, warming.Done && time.Since(lastLeft) > leaverGrace
+		absent, warming.Done = warming.Absent, warming.Done && time.Since(lastDown) > leaverGrace
 		if warming.Done && !checking {
-			checking, order.Check = true, order.Check+1
+			checking, order.Check, lastCheck = true, order.Check+1, time.Now()
 			continue
 		}
 		checking, warming.Done = warming.Done, warming.Done && warming.unchecked == 0
+		if warming.Done && lastCheck.Sub(lastDrained) <= leaverGrace && !warming.agreed() {
+			checking, warming.Done = time.Since(lastCheck) < recheckPause, false
+		}
 		warming.GaveUp = !warming.Done && seen.stalled(warming.hosts)
 		if err != nil || warming.Done || warming.GaveUp || !wait(warming) {
 			return warming, err

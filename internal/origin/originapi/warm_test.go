@@ -111,3 +111,28 @@ func TestAWaitForWarmingEndsOnlyOnTheHostsLatestWord(t *testing.T) {
 		})
 	}
 }
+
+func TestADrainHoldsUpAWarmingOnlyUntilAllHostsHaveAllowedForIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		among []string
+		waits bool
+	}{
+		"it has heard":       {among: []string{"a"}},
+		"it has not":         {among: []string{"a", "b"}, waits: true},
+		"it cannot say that": {waits: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			got, err := warm(t.Context(), catalog.Ref{}, func(Warming) bool { return true }, func(order WarmOrder) (Warming, error) {
+				hosts := map[string]WarmOutcome{"a": {State: WarmDone, Checked: order.Check, Among: SumHosts(c.among)}, "b": {State: WarmPending}}
+				if time.Since(began) > time.Second {
+					hosts["b"] = WarmOutcome{Drained: true}
+				}
+				return sumUp(order, []outcome[WarmProgress]{{reply: WarmProgress{Hosts: hosts, Settled: true}}})
+			})
+			if took := time.Since(began); err != nil || !got.Succeeded() || (took > leaverGrace) != c.waits {
+				t.Errorf("%s: after %v, got %+v and %v", name, took, got, err)
+			}
+		})
+	}
+}

@@ -39,7 +39,7 @@ func (r *Roster) Warm(o originapi.WarmOrder) originapi.WarmProgress {
 
 	progress := originapi.WarmProgress{Hosts: map[string]originapi.WarmOutcome{}, Settled: r.settled}
 	for addr, e := range r.hosts {
-		progress.Hosts[addr] = (originapi.WarmOutcome{State: originapi.WarmAbsent})
+		progress.Hosts[addr] = originapi.WarmOutcome{State: originapi.WarmAbsent, Drained: !e.Down}
 		if !e.Down && e.Drain == "" {
 			progress.Hosts[addr] = cmp.Or(e.Report.Warmed[o.ID], originapi.WarmOutcome{State: originapi.WarmPending})
 		}

@@ -1,8 +1,7 @@
 #!/bin/bash
 # X206: a warming does not end while a host is drained and put back every few seconds. CONTROL=1 drains nothing.
-# Shows only sometimes.
 PORT=7900
-. "$(dirname "$0")/farm.bash"
+. "$(dirname "$0")/../farm.bash"
 farm "$A"; origin A; node 1; node 2; node 3; SIZE=2M pub rc1
 draining() { while "$SB" drain --data n1; sleep .5; "$SB" drain --undo --data n1; do sleep 2.5; done; }
 [ "$CONTROL" = 1 ] || draining >drain.log 2>&1 &
