@@ -29,6 +29,7 @@ type order struct {
 	asked   int            // the number of the latest check that the origins have asked for
 	checked int            // the number of the latest that the host has made
 	placed  grid.Share     // the share for which it is done, or had no room
+	even    bool           // it asks for equal shares
 	noRoom  bool           // it failed because a share did not fit, which holds only for that share
 	hot     prefetch.Watch // set once it is done
 }
@@ -60,8 +61,9 @@ func (n *Node) obey(given originapi.WarmOrder) {
 	}
 	ctx, cancel := context.WithCancel(n.ctx)
 	o := &order{id: given.ID, image: given.Image.Name, cancel: cancel, outcome: originapi.WarmOutcome{State: originapi.WarmPending}}
-	o.asked, o.checked = given.Check, given.Check
+	o.asked, o.checked, o.even = given.Check, given.Check, given.Even
 	_ = o.digest.UnmarshalText([]byte(given.Image.Digest)) // if it is malformed, so does the order fail
+	n.placer.SetEven(o.digest, o.even)
 	n.coverAbsentees()
 	o.placed, _, _ = n.placer.Share(o.digest)
 	n.orders.list = append(n.orders.list, o)
@@ -117,10 +119,22 @@ func (n *Node) outcomes() map[string]originapi.WarmOutcome {
 	outcomes := map[string]originapi.WarmOutcome{}
 	for _, o := range n.orders.list {
 		outcome := o.current(n.placer, n.placer.Progress()+n.hotFetched.Load()/prefetch.Batch)
+		outcome = o.withDeal(outcome, n.placer)
 		outcome.Checked, outcome.Among = o.checked, n.absentees.among
 		outcomes[o.id] = outcome
 	}
 	return outcomes
+}
+
+// withDeal adds to an outcome whether the host needs equal shares. The latest order for an image decides its deal.
+func (o *order) withDeal(outcome originapi.WarmOutcome, placer *prefetch.Placer) originapi.WarmOutcome {
+	even := slices.Contains(placer.Evened(), o.digest)
+	if o.even && !even && outcome.State == originapi.WarmDone {
+		return originapi.WarmOutcome{State: originapi.WarmFailed, Error: originapi.WarmLost}
+	}
+	share, _, failed := placer.Share(o.digest)
+	outcome.Even = even || o.noRoom && failed && share != share.Evened()
+	return outcome
 }
 
 // current returns an order's outcome as it is now. An order that succeeded no longer counts as done

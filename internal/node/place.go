@@ -33,6 +33,9 @@ func (n *Node) startPlacer() {
 		IsRoot: n.swarm.IsRoot, InUse: func() bool { return len(n.resolver.known.Get()) > 0 }, Capped: n.config.BackgroundRate > 0,
 		Decode: n.decoded.Expect, WasRead: n.decoded.Holds, WatchCache: func(refs []piece.Ref) prefetch.Watch { return n.swarm.WatchCache(refs) },
 	})
+	for _, known := range n.resolver.known.Get() {
+		n.placer.SetEven(known.Image.Digest, known.Even)
+	}
 	n.earned = n.openEarnedImages()
 	n.followShare()
 	n.tasks.Go(func() { n.placer.Run(n.ctx) })
@@ -70,7 +73,11 @@ func (n *Node) followShare() {
 	if !n.drain.on.Load() {
 		share = n.swarm.Share(n.absentees.covered...)
 	}
-	n.swarm.SetPlaced(share)
+	placed := []grid.Share{share}
+	if len(n.placer.Evened()) > 0 {
+		placed = append(placed, share.Evened())
+	}
+	n.swarm.SetPlaced(placed)
 	n.placer.SetShare(share)
 	n.absentees.among = n.absentees.listed - originapi.SumHosts(n.absentees.covered)
 }

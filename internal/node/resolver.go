@@ -45,6 +45,7 @@ type knownImage struct {
 	Image  originapi.Image `json:"image"`
 	Booted time.Time       `json:"booted,omitzero"`  // the first attach
 	Placed bool            `json:"placed,omitempty"` // a warming has had it placed
+	Even   bool            `json:"even,omitempty"`   // by a deal that ignores speeds
 	Warmed bool            `json:"warmed,omitempty"` // a warming has fetched its hot set
 }
 
@@ -209,7 +210,8 @@ func (r *resolver) remember(image originapi.Image) {
 		known := []knownImage{{Image: image}}
 		for _, k := range old {
 			if k.Image.Digest == image.Digest {
-				known[0].Booted, known[0].Placed, known[0].Warmed = k.Booted, k.Placed, k.Warmed
+				known[0] = k
+				known[0].Image = image
 			}
 			if k.Image.Name != image.Name && len(known) < maxKnownImages {
 				known = append(known, k)
@@ -227,8 +229,8 @@ func (r *resolver) booted(digest piece.Name) {
 	})
 }
 
-func (r *resolver) placed(digest piece.Name) {
-	r.note(digest, func(k *knownImage) { k.Placed = true })
+func (r *resolver) placed(digest piece.Name, even bool) {
+	r.note(digest, func(k *knownImage) { k.Placed, k.Even = true, even })
 }
 
 func (r *resolver) warmed(digest piece.Name) {

@@ -75,7 +75,7 @@ func (n *Node) Warm(ctx context.Context, w nodeapi.Warm) (out nodeapi.Warmed, er
 // placeAsTold places a warmed image whatever its use, also after a restart. ordered is when the farm's order came, or zero.
 func (n *Node) placeAsTold(image store.Record, ordered time.Time) {
 	n.placer.PlaceOrdered(releaseOf(image), ordered)
-	n.resolver.placed(image.Digest)
+	n.resolver.placed(image.Digest, slices.Contains(n.placer.Evened(), image.Digest))
 }
 
 // tallied is the swarm as prefetch sees it. Only a warming waits for pieces in bulk, and those are its progress.

@@ -221,3 +221,16 @@ func TestFetchingAHotSetCountsAsProgress(t *testing.T) {
 		t.Errorf("the host reports %+v", got)
 	}
 }
+
+func TestAHostThatIsPutBackStartsOnAnOrderAtItsNextCheck(t *testing.T) {
+	f := newFarm(t)
+	h := f.newHost()
+	must.Get(h.Drain(t.Context(), nodeapi.Drain{}))
+	order := originapi.WarmOrder{ID: "order", Image: pinned(f.record), Check: 1}
+	h.node.obey(order)
+	eventually(t, "the order is refused", func() bool { return h.outcome() == originapi.WarmFailed })
+	must.Get(h.Drain(t.Context(), nodeapi.Drain{Undo: true}))
+	order.Check++
+	h.node.obey(order)
+	eventually(t, "the order is done", func() bool { return h.outcome() == originapi.WarmDone })
+}

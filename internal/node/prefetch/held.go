@@ -85,22 +85,21 @@ func (p *Placer) Spare(digest piece.Name) (release func()) {
 
 // Held names the images whose shares are still in the cache, though they have been displaced or await another pass.
 func (p *Placer) Held() (names []string) {
-	samples := map[string][]piece.Name{}
+	samples := map[Release][]piece.Name{}
 	p.mu.Lock()
-	share := p.share
 	for _, g := range slices.Concat(p.placings, p.retired) {
-		switch {
+		switch share := p.shareOf(g.Digest); {
 		case g.settled || len(g.waiters) > 0 || g.lost(share):
 		case g.watches(share):
 			names = append(names, g.Name)
 		default:
-			samples[g.Name] = g.sample
+			samples[g.Release] = g.sample
 		}
 	}
 	p.mu.Unlock()
 	for image, sample := range samples {
-		if p.seemsHeld(sample, share) {
-			names = append(names, image)
+		if share, _, _ := p.Share(image.Digest); p.seemsHeld(sample, share) {
+			names = append(names, image.Name)
 		}
 	}
 	return names
@@ -146,14 +145,14 @@ func (p *Placer) unretire(digest piece.Name) (known stock) {
 }
 
 // takeStockOfRetired covers the images that were displaced before their turn, as most are when the node starts.
-func (p *Placer) takeStockOfRetired(ctx context.Context, share grid.Share) {
+func (p *Placer) takeStockOfRetired(ctx context.Context) {
 	p.mu.Lock()
 	retired := slices.Clone(p.retired)
 	p.mu.Unlock()
 	for _, g := range retired {
 		p.takeSample(ctx, g)
 		p.mu.Lock()
-		known := g.stock
+		known, share := g.stock, p.shareOf(g.Digest)
 		p.mu.Unlock()
 		if known.watches(share) || !p.seemsHeld(known.sample, share) {
 			continue

@@ -19,7 +19,6 @@ var ErrNoRoom = errors.New("the host's share of the image does not fit in a quar
 // pass goes through a host's images once, the latest first. A piece that they have in common counts once.
 type pass struct {
 	*PlacerConfig
-	share     grid.Share
 	shareRoom int64               // what is left for indexes and shares
 	fillRoom  int64               // what is left for whole images; negative once one has not fitted
 	rackFull  bool                // an image's part for the rack has not fitted, so the earlier images get none either
@@ -31,10 +30,10 @@ type pass struct {
 	sharePieces, fillPieces int
 }
 
-func newPass(c *PlacerConfig, share grid.Share, batches *atomic.Int64) *pass {
+func newPass(c *PlacerConfig, batches *atomic.Int64) *pass {
 	room, pieces := c.Swarm.CacheRoom(), cmp.Or(c.MaxPieces, math.MaxInt)
 	return &pass{
-		PlacerConfig: c, share: share, counted: map[uint64]struct{}{}, batches: batches,
+		PlacerConfig: c, counted: map[uint64]struct{}{}, batches: batches,
 		// The cache evicts up to a sixteenth at a time, and its files have tables, so it never holds all that there is room for.
 		shareRoom: min(c.CacheLimit/4, room*7/8),
 		// The last quarter is for the next release's changes, and for what guests read of other images.
@@ -51,7 +50,7 @@ type survey struct {
 }
 
 // placeShare returns an image's index and the host's share, once they are on the disk.
-func (p *pass) placeShare(ctx context.Context, r Release) (found survey, wanted []piece.Ref, err error) {
+func (p *pass) placeShare(ctx context.Context, r Release, share grid.Share) (found survey, wanted []piece.Ref, err error) {
 	var noRoom error
 	count := func(ref piece.Ref, inShare bool) {
 		_, again := p.counted[ref.Name.Key()]
@@ -98,8 +97,8 @@ func (p *pass) placeShare(ctx context.Context, r Release) (found survey, wanted 
 		var rackPieces int
 		err = p.walk(ctx, x, func(ref piece.Ref) error {
 			key := ref.Name.Key()
-			forRow := p.share.HoldsForRow(key)
-			onlyForRack := !forRow && p.share.Holds(key)
+			forRow := share.HoldsForRow(key)
+			onlyForRack := !forRow && share.Holds(key)
 			if onlyForRack {
 				if _, again := p.counted[key]; !again {
 					rackSize, rackPieces = rackSize+int64(ref.Size), rackPieces+1

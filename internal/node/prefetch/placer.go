@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -67,10 +68,11 @@ type Placer struct {
 
 	mu        sync.Mutex // guards the rest, and all of a placing but its Release; never held while the swarm is called, but for a Watch
 	share     grid.Share
-	sharedAt  time.Time  // when the share last changed
-	placings  []*placing // the latest first
-	retired   []*placing // displaced by later ones, the latest first
-	interrupt func()     // ends the pass under way, or the wait after it
+	even      map[piece.Name]bool // the images of which the host places its evened share
+	sharedAt  time.Time           // when the share last changed
+	placings  []*placing          // the latest first
+	retired   []*placing          // displaced by later ones, the latest first
+	interrupt func()              // ends the pass under way, or the wait after it
 }
 
 type placing struct {
@@ -94,7 +96,7 @@ func (g *placing) settle(outcome error) {
 
 // NewPlacer returns a placer with nothing to place.
 func NewPlacer(c PlacerConfig) *Placer {
-	return &Placer{PlacerConfig: c, interrupt: func() {},
+	return &Placer{PlacerConfig: c, interrupt: func() {}, even: map[piece.Name]bool{},
 		uploads: uploads{bulk: make(chan Leaf, queuedLeaves), idle: make(chan Leaf, queuedLeaves), hotTag: tags.Add(1)}}
 }
 
@@ -106,6 +108,35 @@ func (p *Placer) SetShare(share grid.Share) {
 		p.share, p.sharedAt = share, time.Now()
 		p.restart()
 	}
+}
+
+// SetEven says whether the host's share of an image is grid.Share.Evened.
+func (p *Placer) SetEven(digest piece.Name, even bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	before := p.shareOf(digest)
+	delete(p.even, digest)
+	if even {
+		p.even[digest] = true
+	}
+	if p.shareOf(digest) != before {
+		p.restart()
+	}
+}
+
+// Evened lists the images for which SetEven is on.
+func (p *Placer) Evened() []piece.Name {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Collect(maps.Keys(p.even))
+}
+
+// shareOf needs mu.
+func (p *Placer) shareOf(digest piece.Name) grid.Share {
+	if p.even[digest] {
+		return p.share.Evened()
+	}
+	return p.share
 }
 
 // restart needs mu.
@@ -198,6 +229,7 @@ func (p *Placer) Drop(digest piece.Name) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.unretire(digest).close()
+	delete(p.even, digest)
 	if i := slices.IndexFunc(p.placings, func(g *placing) bool { return g.Digest == digest }); i >= 0 {
 		p.placings[i].settle(errDropped)
 		p.placings[i].close()
@@ -222,16 +254,16 @@ func (p *Placer) Share(digest piece.Name) (share grid.Share, pending, failed boo
 	defer p.mu.Unlock()
 	i := slices.IndexFunc(p.placings, func(g *placing) bool { return g.Digest == digest })
 	if i < 0 {
-		return p.share, false, true
+		return p.shareOf(digest), false, true
 	}
-	return p.share, !p.placings[i].settled, p.placings[i].settled && !p.placings[i].whole
+	return p.shareOf(digest), !p.placings[i].settled, p.placings[i].settled && !p.placings[i].whole
 }
 
 // Lost reports whether part of an image's share has left the cache since it was last placed.
 func (p *Placer) Lost(digest piece.Name) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return slices.ContainsFunc(slices.Concat(p.placings, p.retired), func(g *placing) bool { return g.Digest == digest && g.lost(p.share) })
+	return slices.ContainsFunc(slices.Concat(p.placings, p.retired), func(g *placing) bool { return g.Digest == digest && g.lost(p.shareOf(digest)) })
 }
 
 // Progress grows for as long as the placer gets the pieces that it lacks.
@@ -268,7 +300,7 @@ func (p *Placer) Settled() map[string]bool {
 	defer p.mu.Unlock()
 	whole := map[string]bool{}
 	for _, g := range p.placings {
-		if g.settled && (!g.whole || !g.lost(p.share)) {
+		if g.settled && (!g.whole || !g.lost(p.shareOf(g.Digest))) {
 			whole[g.Name] = g.whole
 		}
 	}
@@ -287,9 +319,9 @@ func (p *Placer) Run(ctx context.Context) {
 		unchanged, interrupt := context.WithCancel(ctx)
 		p.mu.Lock()
 		p.interrupt = interrupt
-		share, placings, pause := p.share, slices.Clone(p.placings), rosterSettles-time.Since(p.sharedAt)
+		placings, pause := slices.Clone(p.placings), rosterSettles-time.Since(p.sharedAt)
 		p.mu.Unlock()
-		for retry.Sleep(unchanged, pause) && p.Calm.Wait(unchanged) == nil && !p.placeAll(unchanged, share, placings) {
+		for retry.Sleep(unchanged, pause) && p.Calm.Wait(unchanged) == nil && !p.placeAll(unchanged, placings) {
 			pause = retryAfter
 		}
 		<-unchanged.Done()
@@ -298,14 +330,15 @@ func (p *Placer) Run(ctx context.Context) {
 }
 
 // placeAll reports whether it has nothing to try again.
-func (p *Placer) placeAll(ctx context.Context, share grid.Share, placings []*placing) (finished bool) {
-	pass, found := newPass(&p.PlacerConfig, share, &p.batches), make([]survey, len(placings))
+func (p *Placer) placeAll(ctx context.Context, placings []*placing) (finished bool) {
+	pass, found := newPass(&p.PlacerConfig, &p.batches), make([]survey, len(placings))
 	finished = true
 	for i, g := range placings {
 		start := time.Now()
+		share, _, _ := p.Share(g.Digest)
 		var placed []piece.Ref
 		err := watchingCache(ctx, p.Swarm, func(ctx context.Context) (err error) {
-			found[i], placed, err = pass.placeShare(ctx, g.Release)
+			found[i], placed, err = pass.placeShare(ctx, g.Release, share)
 			return err
 		})
 		if !p.judge(ctx, "placed", g, found[i].lackedShare, start, err) {
@@ -328,7 +361,7 @@ func (p *Placer) placeAll(ctx context.Context, share grid.Share, placings []*pla
 			})
 		}
 	}
-	p.takeStockOfRetired(ctx, share)
+	p.takeStockOfRetired(ctx)
 	pass.counted = nil // it is large, and filling takes minutes
 	for i, g := range placings {
 		if found[i].lackedRest > 0 {

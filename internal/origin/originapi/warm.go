@@ -42,6 +42,8 @@ const (
 	WarmOutdated = "its share could not be placed at first"
 	// WarmCrowded is that of a host that may succeed once others are back.
 	WarmCrowded = "it cannot hold the shares of the hosts that are down or draining beside its own: start those, or raise --cache-size"
+	// warmUneven is that of a host that has ignored WarmOrder.Even.
+	warmUneven = "other hosts' shares do not fit in their caches, and it cannot take part of them: upgrade it and the origins, or raise their --cache-size"
 )
 
 // WarmOrder asks every host to fetch an image's hot set and its own share of the rest.
@@ -50,6 +52,8 @@ type WarmOrder struct {
 	Image catalog.Ref `json:"image"`
 	// Check starts at 1. A repeat with a greater one has each host look at its cache again, and report at once.
 	Check int `json:"check,omitempty"`
+	// Even has the hosts hold equal shares of the image, whatever their speeds.
+	Even bool `json:"even,omitempty"`
 }
 
 // WarmState is how far a host has got with an order. Where origins differ about one check, the greater stands.
@@ -73,6 +77,8 @@ type WarmOutcome struct {
 	Checked int `json:"checked,omitempty"`
 	// Among is the SumHosts of the hosts that this one counts on to hold their own shares. A host of 0.5.0 gives none.
 	Among uint64 `json:"among,omitempty"`
+	// Even says that the host holds an equal share, or has no room for the one that its speed gives it. All must then hold equal ones.
+	Even bool `json:"even,omitempty"`
 	// Drained marks an absent host that is up.
 	Drained bool `json:"drained,omitempty"`
 }
@@ -148,15 +154,22 @@ func (c *Client) Warm(ctx context.Context, image store.Record, wait func(Warming
 }
 
 // warm gives a new order if a host has lost what it fetched, is back in service, or has outlived its failure. No host can do that by itself,
-// since none knows whether anybody still waits.
+// since none knows whether anybody still waits. It also gives one for equal shares, if any host needs those.
 func warm(ctx context.Context, image catalog.Ref, wait func(Warming) bool, give func(WarmOrder) (Warming, error)) (Warming, error) {
 	needsAnother := func(failure string) bool {
 		return slices.Contains([]string{WarmLost, WarmDrained, WarmOutdated}, failure)
 	}
-	for round := 1; ; round++ {
-		warming, err := awaitOrder(ctx, WarmOrder{ID: rand.Text(), Image: image, Check: 1}, wait, give)
-		if err != nil || !warming.Done || round == warmRounds || !slices.ContainsFunc(slices.Collect(maps.Values(warming.Failed)), needsAnother) {
+	for round, even := 1, false; ; {
+		warming, err := awaitOrder(ctx, WarmOrder{ID: rand.Text(), Image: image, Check: 1, Even: even}, wait, give)
+		switch {
+		case err != nil || !warming.Done:
 			return warming, err
+		case !even && slices.ContainsFunc(slices.Collect(maps.Values(warming.hosts)), func(host WarmOutcome) bool { return host.Even }):
+			even = true
+		case round < warmRounds && slices.ContainsFunc(slices.Collect(maps.Values(warming.Failed)), needsAnother):
+			round++
+		default:
+			return warming, nil
 		}
 	}
 }
@@ -257,9 +270,12 @@ func sumUp(order WarmOrder, outcomes []outcome[WarmProgress]) (Warming, error) {
 		case WarmFailed:
 			sum.Failed[addr] = host.Error
 		case WarmDone:
-			if host.Checked >= order.Check {
+			switch {
+			case order.Even && !host.Even:
+				sum.Failed[addr] = warmUneven
+			case host.Checked >= order.Check:
 				sum.Warm++
-			} else {
+			default:
 				sum.Pending, sum.unchecked = append(sum.Pending, addr), sum.unchecked+1
 			}
 		default:

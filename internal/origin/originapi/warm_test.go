@@ -136,3 +136,17 @@ func TestADrainHoldsUpAWarmingOnlyUntilAllHostsHaveAllowedForIt(t *testing.T) {
 		})
 	}
 }
+
+func TestHostsThatHoldSharesOfDifferentDealsAreNotWarm(t *testing.T) {
+	for _, upgraded := range []bool{true, false} {
+		got, err := warm(t.Context(), catalog.Ref{}, func(Warming) bool { return true }, func(order WarmOrder) (Warming, error) {
+			return sumUp(order, []outcome[WarmProgress]{{reply: WarmProgress{Settled: true, Hosts: map[string]WarmOutcome{
+				"a": {State: WarmDone, Checked: order.Check, Even: true},
+				"b": {State: WarmDone, Checked: order.Check, Even: order.Even && upgraded},
+			}}}})
+		})
+		if err != nil || got.Succeeded() != upgraded {
+			t.Errorf("upgraded=%v: got %+v and %v", upgraded, got, err)
+		}
+	}
+}

@@ -6,10 +6,14 @@ import "slices"
 // Where that would leave its rack without some key, the share also has the host's part of a deal among the rack's present hosts.
 // Shares can be compared, and the zero Share is empty.
 type Share struct {
-	own, away slotSet
-	forRack   slotSet
+	hand
+	even      hand // what it would be if all hosts had equal weights
+	evened    bool // the hand is the even one, and routes follow another
 	inService bool
 }
+
+// hand is what one deal of a row gives a host.
+type hand struct{ own, away, forRack slotSet }
 
 type slotSet [slots / 64]uint64
 
@@ -22,23 +26,31 @@ func (v View) Share(standingInFor ...string) Share {
 	for i, m := range v.Row() {
 		away[i] = m.Down && slices.Contains(standingInFor, m.Addr)
 	}
-	share, anyHeld := Share{inService: true}, false
-	for slot, owner := range v.row.deal.owner {
+	equals := slices.Clone(v.Row())
+	for i := range equals {
+		equals[i].Mbit, equals[i].Stock = 0, Stocked
+	}
+	return Share{hand: v.row.handOf(v.host, away), even: newRow("", equals).handOf(v.host, away), inService: true}
+}
+
+func (r *row) handOf(host int, away []bool) (share hand) {
+	anyHeld := false
+	for slot, owner := range r.deal.owner {
 		anyHeld = anyHeld || !away[owner]
-		if int(owner) == v.host {
+		if int(owner) == host {
 			share.own.add(slot)
 		} else if away[owner] {
 			share.away.add(slot)
 		}
 	}
-	rack, pooled := v.Row()[v.host].Rack, false
+	rack, pooled := r.members[host].Rack, false
 	var present []Member
 	var self int
-	for i, m := range v.Row() {
-		if i == v.host {
+	for i, m := range r.members {
+		if i == host {
 			self = len(present)
 		}
-		if m.Rack == rack && (i == v.host || !away[i]) {
+		if m.Rack == rack && (i == host || !away[i]) {
 			present = append(present, m)
 		}
 		pooled = pooled || m.Rack != rack
@@ -53,6 +65,12 @@ func (v View) Share(standingInFor ...string) Share {
 	return share
 }
 
+// Evened returns the host's share of a deal that ignores speeds. A row holds every key only if all of its hosts use the same deal.
+func (s Share) Evened() Share {
+	s.hand, s.evened = s.even, s.evened || s.hand != s.even
+	return s
+}
+
 // InService is false only for the zero Share, which is that of a drained host. A slow host is in service, though it may hold no key.
 func (s Share) InService() bool { return s.inService }
 
@@ -60,7 +78,7 @@ func (s Share) InService() bool { return s.inService }
 func (s Share) StandsIn() bool { return s.away != slotSet{} }
 
 // ExceedsRoutes reports whether the share may hold keys for which the host is not the first delegate.
-func (s Share) ExceedsRoutes() bool { return s.StandsIn() || s.forRack != slotSet{} }
+func (s Share) ExceedsRoutes() bool { return s.evened || s.StandsIn() || s.forRack != slotSet{} }
 
 // Holds reports whether a key is in the share.
 func (s Share) Holds(key uint64) bool { return s.forRack.has(slotOf(key, 0)) || s.HoldsForRow(key) }

@@ -2,7 +2,7 @@
 # X150: shares follow hosts' speeds and not their caches, so a warming fails although the rack has room. Saved rosters give the speeds here.
 # CONTROL=1 has all hosts equally fast.
 PORT=7730
-. "$(dirname "$0")/farm.bash"
+. "$(dirname "$0")/../farm.bash"
 farm "$A"; origin A; SIZE=60M pub rc1
 for n in 1 2 3 4 5 6; do
   mkdir n$n
@@ -12,6 +12,8 @@ for n in 1 2 3 4 5 6; do
 done
 formed() { "$SB" status --data n6 --json | jq -e '.members == 6'; }
 await 15 formed || broken "the rack has not formed"
-"$SB" warm rc1 --farm --wait 2>warm.log && right "the rack is warm"
-grep -q 'does not fit' warm.log || broken warm
-wrong "$(tail -n 1 warm.log)"
+"$SB" warm rc1 --farm --wait 2>warm.log || wrong "$(tail -n 1 warm.log)"
+uri=$("$SB" attach rc1 --vm guest --data n1) || broken attach
+stop A
+same rc1.raw "$uri" || wrong "the warm rack cannot read the image without its origin"
+right "the rack is warm, and holds the whole image"
