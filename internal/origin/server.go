@@ -34,7 +34,7 @@ func (o *Origin) newServer(ring *keys.Ring) *http.Server {
 		Protocols:         new(http.Protocols),
 		HTTP2: &http.HTTP2Config{
 			SendPingTimeout: pingAfter, PingTimeout: pingTimeout, WriteByteTimeout: stallTimeout,
-			MaxReadFrameSize:              128 << 10, // a caller counts as silent until a whole frame has come
+			MaxReadFrameSize:              32 << 10, // a caller counts as silent until a whole frame has come
 			MaxConcurrentStreams:          1024,
 			MaxReceiveBufferPerConnection: 4<<20 - 1, MaxReceiveBufferPerStream: 4<<20 - 1,
 		},

@@ -12,15 +12,27 @@ Known before this round.
 
 Weights follow speed alone. Under load, hosts also measure their speed too low.
 
-## Why it is open
+## Fix
 
-Every host must compute the same weights, also in a farm of mixed releases, so adding caches' sizes changes the protocol.
-Two designs that keep the weights' rule were weighed, and not built:
+A host with no room says if equal weights would give it another share. The warming then gives a new order, on which every host places that image by an equal
+deal. Routes stay as they were. Each host confirms the deal in its answer, and remembers it over a restart.
 
-- A host whose share does not fit reports a lower speed. That also gives slow links more to relay, so a refused warming could become late reads.
-- A row with such a host places by an equal deal, and routes as before. But a host may have reported its smaller share as done, and one of 0.5.0
-  would never take the larger. A rack could then be called warm without a whole copy.
+The order is new, so no earlier report counts for it. A host of 0.5.0 confirms nothing, and fails the warming. So shares of two deals never pass for a whole copy.
+
+## Cost
+
+Only a warming that used to fail pays. It takes a second round, in which the slow hosts of every rack fetch an equal part, and they may then serve it.
+A host that joins later places by speed until the next warming.
+
+## Tried and dropped
+
+These were weighed, and not built:
+
+- Adding caches' sizes to the weights. Every host must compute the same ones, also in a farm of mixed releases.
+- A host whose share does not fit reports a lower speed. That also gives slow links more of every image to relay, so a refused warming could become late reads.
+- Evening only the rows that need it. Rows change during an order, and their hosts could then disagree.
 
 ## Test
 
-`test/known/x150-*.sh` is expected to fail.
+`test/known/fixed/x150-*.sh` failed before the fix. It also reads the whole image with the origin stopped.
+`TestHostsThatHoldSharesOfDifferentDealsAreNotWarm` covers mixed releases.

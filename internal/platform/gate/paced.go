@@ -13,7 +13,7 @@ const (
 	// A paced connection may have as much under way as its peer has received in the last one or two paceSpans.
 	paceSpan = 500 * time.Millisecond
 	// leastUnderWay is what it may have besides. From there the allowance doubles with each round trip.
-	leastUnderWay = 64 << 10
+	leastUnderWay = 32 << 10
 	// A write of up to unpacedWrite, such as a ping or a farewell, never waits.
 	unpacedWrite = 256
 	pacePoll     = time.Millisecond

@@ -7,12 +7,18 @@ PORT=7400
 . "$(dirname "$0")/../farm.bash"
 rate=2mbit; [ "$CONTROL" = 1 ] && rate=50mbit
 unshare --net sleep 200 & builder=$!
-await 10 sh -c "[ \$(readlink /proc/$builder/ns/net) != \$(readlink /proc/self/ns/net) ]" || broken namespace
+unshare --net sleep 200 & router=$!
+apart() { [ "$(readlink "/proc/$1/ns/net")" != "$(readlink /proc/self/ns/net)" ]; }
+await 10 apart $builder && await 10 apart $router || broken namespace
 there() { nsenter -n -t $builder "$@"; }
-ip link add farm type veth peer name eth0 netns $builder && ip addr add 10.9.0.1/24 dev farm && ip link set farm up &&
-  there ip addr add 10.9.0.2/24 dev eth0 && there ip link set eth0 up &&
-  there tc qdisc add dev eth0 root tbf rate $rate burst 64k limit 4m &&
-  there ip route replace 10.9.0.0/24 dev eth0 congctl reno || broken network # which fills any queue
+between() { nsenter -n -t $router "$@"; }
+# The queue is a router's, since TCP keeps its own machine's short. Reno fills it, whatever this machine's default would do.
+ip link add farm type veth peer name out netns $router && between ip link add back type veth peer name eth0 netns $builder &&
+  ip addr add 10.9.0.1/24 dev farm && ip link set farm up && ip route add default via 10.9.0.2 &&
+  between sh -ec 'ip addr add 10.9.0.2/24 dev out; ip addr add 10.9.1.1/24 dev back; ip link set out up; ip link set back up
+    echo 1 >/proc/sys/net/ipv4/ip_forward' &&
+  there ip addr add 10.9.1.2/24 dev eth0 && there ip link set eth0 up && there ip route add default via 10.9.1.1 congctl reno &&
+  between tc qdisc add dev out root tbf rate $rate burst 64k limit 4m || broken network
 A=10.9.0.1:7400 B=10.9.0.1:7401
 farm "$A" "$B"; origin A; origin B; pub first
 head -c 5M /dev/urandom >next.raw
