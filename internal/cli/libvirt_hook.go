@@ -234,9 +234,12 @@ func (c *libvirtHookCommand) vm() string {
 
 // runOverRestart runs another command, and waits for a node that is restarting. libvirt repeats no hook.
 func runOverRestart(e *env, args ...string) error {
-	_, command, err := parse(args)
+	line, command, err := parse(args)
 	if err != nil {
 		return wrongValue{err}
+	}
+	if attach := &line.Host.Attach; attach.Resume { // a restored guest keeps its further disks, and no argument can empty the config file's list
+		attach.Disk = nil
 	}
 	_, err = overRestart(e.ctx, e, time.Time{}, func() (struct{}, error) { return struct{}{}, command.Run(e) })
 	return err
