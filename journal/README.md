@@ -310,3 +310,4 @@ current figures. [testing/](testing) has the other testers' reports, with the le
 | [testing/fixes-of-backups-keys-and-reads](testing/fixes-of-backups-keys-and-reads.md) | Six faults in the fixes of backups, keys, placing and the libvirt hook, and what held. |
 | [testing/fixes-of-warming-and-reports](testing/fixes-of-warming-and-reports.md) | One regression in standalone reads, and what held in early uploads over a slow link. |
 | [testing/fixes-of-warming-and-reports](testing/fixes-of-warming-and-reports.md) | One regression in standalone reads, and what held in early uploads over a slow link. |
+| [testing/vhost-user-and-the-api](testing/vhost-user-and-the-api.md) | Two faults in the API and the libvirt hook, and what held on vhost-user-blk. |
