@@ -30,6 +30,21 @@ type archivedFile struct {
 // An archiveReader moves on to an archive's next file. After the last, it checks the archive's end and returns io.EOF.
 type archiveReader func() (archivedFile, error)
 
+// readInTurn opens the files of a list one by one. Each file's context ends when the next is asked for.
+func readInTurn[T any](ctx context.Context, unread []T, open func(context.Context, T) (archivedFile, error)) archiveReader {
+	stopLast := func() {}
+	return func() (archivedFile, error) {
+		stopLast()
+		if len(unread) == 0 {
+			return archivedFile{}, io.EOF
+		}
+		next := unread[0]
+		reading, stop := context.WithCancel(ctx)
+		unread, stopLast = unread[1:], stop
+		return open(reading, next)
+	}
+}
+
 var errUnclosedTar = errors.New("the tar archive lacks the mark of its end, so it may be truncated; if it is whole, give --sha256")
 
 // memberPath gives all spellings of a path in an archive one form.

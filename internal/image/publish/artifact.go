@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 
@@ -38,16 +37,8 @@ func (in *input) openArtifact(ctx context.Context, from *repository, image manif
 }
 
 // readArtifact downloads no more of each file than is read.
-func readArtifact(ctx context.Context, from *repository, unread []oci.Descriptor) archiveReader {
-	hangUp := func() {}
-	return func() (archivedFile, error) {
-		hangUp()
-		if len(unread) == 0 {
-			return archivedFile{}, io.EOF
-		}
-		part := unread[0]
-		reading, stop := context.WithCancel(ctx)
-		unread, hangUp = unread[1:], stop
+func readArtifact(ctx context.Context, from *repository, parts []oci.Descriptor) archiveReader {
+	return readInTurn(ctx, parts, func(reading context.Context, part oci.Descriptor) (archivedFile, error) {
 		return archivedFile{name: cmp.Or(titleOf(part), part.Digest.String()), size: part.Size, content: from.blob(reading, part.Digest)}, nil
-	}
+	})
 }

@@ -40,15 +40,8 @@ func readZip(ctx context.Context, file *rawFile) archiveReader {
 	archive.RegisterDecompressor(zip.Deflate, flate.NewReader) // It is faster than the standard library's.
 	archive.RegisterDecompressor(zipDeflate64, func(packed io.Reader) io.ReadCloser { return io.NopCloser(deflate64.NewReader(packed)) })
 	archive.RegisterDecompressor(zipBzip2, func(packed io.Reader) io.ReadCloser { return io.NopCloser(bzip2.NewReader(packed)) })
-	unread, stopLast := slices.DeleteFunc(archive.File, func(f *zip.File) bool { return f.Mode().IsDir() }), func() {}
-	return func() (archivedFile, error) {
-		stopLast()
-		if len(unread) == 0 {
-			return archivedFile{}, io.EOF
-		}
-		entry := unread[0]
-		reading, stop := context.WithCancel(ctx)
-		unread, stopLast = unread[1:], stop
+	files := slices.DeleteFunc(archive.File, func(f *zip.File) bool { return f.Mode().IsDir() })
+	return readInTurn(ctx, files, func(reading context.Context, entry *zip.File) (archivedFile, error) {
 		var unstarted error
 		archive.RegisterDecompressor(zipLZMA, func(packed io.Reader) io.ReadCloser {
 			var content io.Reader
@@ -71,7 +64,7 @@ func readZip(ctx context.Context, file *rawFile) archiveReader {
 			n, err := content.Read(p)
 			return n, explain(err)
 		})}, nil
-	}
+	})
 }
 
 // These are xz's limits for an lzma file.
