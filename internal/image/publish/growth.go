@@ -23,7 +23,7 @@ var (
 	freeGrowth  int64 = 256 << 30 // Zeros cost only time.
 	freeData    int64 = 2 << 30   // Other bytes cost room, in the store or in TMPDIR.
 	freeBlank   int64 = 32 << 30  // of zeros before any data, which a disk with anything on it has near its start
-	unsuspected int64 = 1 << 30   // Beyond this, it is worth asking a file how much it holds.
+	unsuspected int64 = 64 << 20  // Beyond this, it is worth asking a file how much it holds.
 )
 
 // growth bounds what an input may unpack to. journal/judging-sources.md has the reasoning.
