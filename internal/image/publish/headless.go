@@ -2,6 +2,7 @@ package publish
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -18,7 +19,7 @@ import (
 func (in *input) refuseHeadless(ctx context.Context, l *layer) error {
 	if _, stated := statedSize(l.head); stated > 0 {
 		return nil
-	} else if first := firstPart(l); first != "" {
+	} else if first := firstPart(ctx, l); first != "" {
 		return fmt.Errorf("%s seems to be a later part of a split file that starts in %s: join the parts first. If it really is a raw disk, give --force-raw", l.name, printable(first))
 	} else if err := in.refuseSelfExtracting(ctx, l); err != nil {
 		return err
@@ -90,7 +91,7 @@ func (in *input) refuseBrotli(ctx context.Context, l *layer) error {
 var partCounter = lazy.Regexp(`([a-z]{2}|\d{2})$`)
 
 // firstPart returns the file beside a local one that starts what this one continues, or "". No later part's own bytes show what it is.
-func firstPart(l *layer) string {
+func firstPart(ctx context.Context, l *layer) string {
 	if !l.local || l.file.device || isTelling(extensionOf(l.fileName)) || !partCounter().MatchString(filepath.Base(l.fileName)) {
 		return ""
 	}
@@ -100,15 +101,15 @@ func firstPart(l *layer) string {
 		starts = []string{"aa"}
 	}
 	for _, start := range starts {
-		if info, err := os.Stat(stem + start); start < counter && err == nil && info.Mode().IsRegular() && info.Size() >= l.file.size && mayGoOn(stem+start, info.Size()) {
+		if info, err := os.Stat(stem + start); start < counter && err == nil && info.Mode().IsRegular() && info.Size() >= l.file.size && mayGoOn(ctx, stem+start, info.Size()) {
 			return stem + start
 		}
 	}
 	return ""
 }
 
-// mayGoOn reports whether a file starts a container, or a disk that is longer than the file.
-func mayGoOn(path string, size int64) bool {
+// mayGoOn reports whether a file starts a container that is not known to end in it, or a disk that is longer than the file.
+func mayGoOn(ctx context.Context, path string, size int64) bool {
 	file, err := os.Open(path)
 	if err != nil {
 		return false
@@ -119,5 +120,27 @@ func mayGoOn(path string, size int64) bool {
 		return stated > float64(size)
 	}
 	k := identify(head, nil, -1)
-	return k != nil && k.matches != nil
+	return k != nil && k.matches != nil && !isWhole(ctx, Config{Path: path, Format: k.format})
+}
+
+// isWhole reports whether all of a disk can be read from one file. Names such as web01 and web02 are those of separate images as often as of parts.
+func isWhole(ctx context.Context, source Config) bool {
+	in, err := openInput(ctx, source)
+	if err != nil {
+		return false
+	}
+	defer in.close()
+	buffer := make([]byte, chunkBytes)
+	if in.stream != nil {
+		for last := false; !last && err == nil; {
+			_, last, err = in.readStream(ctx, buffer)
+		}
+		return err == nil
+	}
+	for at := int64(0); at < in.size && err == nil; at += chunkBytes {
+		if at = in.disk.nextData(at); at < in.size {
+			err = cmp.Or(ctx.Err(), in.disk.read(buffer[:min(chunkBytes, in.size-at)], at))
+		}
+	}
+	return err == nil
 }

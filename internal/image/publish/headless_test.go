@@ -69,3 +69,23 @@ func TestALaterPartIsKnownByTheFirstBesideIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAWholeImageBesideADiskIsNoFirstPart(t *testing.T) {
+	disk, data := partitioned(2<<20), content(3, 16<<10)
+	images := [][]byte{pack(t, "gzip", disk), pack(t, "zstd", disk), pack(t, "xz -0", disk), tarOf(member{"disk.raw", disk}), zipOf(member{"disk.raw", disk})}
+	for _, format := range []string{"qcow2", "vmdk", "vdi", "vhdx", "vpc"} {
+		path := filepath.Join(t.TempDir(), "image")
+		qemu(t, "qemu-img", "convert", "-f", "raw", "-O", format, saveAs(t, "disk.raw", disk), path)
+		images = append(images, must.Get(os.ReadFile(path)))
+	}
+	beside := func(first, second []byte) Config {
+		path := saveAs(t, "web02", second)
+		must.Pass(t, os.WriteFile(filepath.Join(filepath.Dir(path), "web01"), first, 0o600))
+		return Config{Path: path}
+	}
+	for _, image := range images {
+		t.Logf("%d bytes that start with %.8q", len(image), image)
+		mustDownload(t, beside(image, data), data)
+		mustFail(t, beside(image[:len(image)/2], data), "later part of a split file")
+	}
+}
