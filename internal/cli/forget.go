@@ -20,7 +20,7 @@ type forgetCommand struct {
 	// journal/council.md.
 	Force       bool       `env:"-" config:"table" help:"Forget a host although it has VMs, whose images gc may then free. Or forget a member although the rest are no majority: your word that all who do not answer are off. That gives up any change which only they have."`
 	MissingFor  config.Age `env:"-" config:"table" placeholder:"DURATION" help:"Forget every host that has been missing for this long, such as 30d. Those that had VMs need --force."`
-	LostHistory bool       `env:"-" help:"Accept that the farm has lost changes, as after every member was restored from a backup, so that it takes tags and changes again."`
+	LostHistory bool       `env:"-" help:"Accept that the farm has lost changes, as after every member was restored from a backup, so that it takes tags and changes again. After a restore from a copy that backup made, it needs the farm's own key."`
 	Farm        farmFlags  `embed:""`
 }
 

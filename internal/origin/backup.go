@@ -27,10 +27,22 @@ func (o *Origin) restoreProblem() error {
 
 // admitAfterRestore refuses what the catalogue refuses while history is lost. A member with no log may be about to get a backup's.
 func (o *Origin) admitAfterRestore(ctx context.Context, command catalog.Command) error {
-	if command.Pardon || command.ID == "" && command.Sweep == nil || o.farm.Status().HasLog && o.checkRestored() == nil {
+	if command.Pardon {
+		return o.permitPardon(ctx)
+	} else if command.ID == "" && command.Sweep == nil || o.farm.Status().HasLog && o.checkRestored() == nil {
 		return nil
 	} else if err := o.confirm(ctx); err != nil {
 		return err
 	}
 	return o.checkRestored()
+}
+
+// permitPardon lets only the farm's own key end a restore from a backup, since any other may have been revoked after it was taken.
+func (o *Origin) permitPardon(ctx context.Context) error {
+	if callerOf(ctx).IsFarm() {
+		return nil
+	} else if err := o.confirm(ctx); err != nil || o.checkRestored() == nil {
+		return err
+	}
+	return refused("only the farm's own key may accept the loss after a restore from a backup, which lacks any later revocation: give --key farm.key")
 }

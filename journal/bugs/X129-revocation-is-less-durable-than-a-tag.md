@@ -21,14 +21,15 @@ takes another's revocations before its log, so a replaced one has them before it
 A farm that is restored from a copy by `backup` [knows that](X103-every-copy-rolled-back.md). It takes no change until `forget --lost-history`, and each refusal
 names the backup's time and asks for the later revocations. `revoke` works meanwhile.
 
-The key can still read, and a publisher's key can accept the loss itself. Asking for the farm's key there would close the second part, but that
-key is kept offline, and 0.5.0's manual gives the command a pipeline's key. An origin on that backup has the same disk and hears the same messages whether or not the key was revoked
+Only the farm's own key, which cannot be revoked, may accept that loss. 0.5.0's backups have no mark, so its manual's command with a pipeline's key still works for them, as for snapshots.
+
+The revoked key can still read. An origin on that backup has the same disk and hears the same messages whether or not the key was revoked
 afterwards, so it can refuse the key in one case only by refusing it in both. The farm now says what it may have forgotten: in the log of an
 origin that starts on a backup, in the answer of `forget --lost-history`, and in the steps for a restore.
 
 ## Cost
 
-With one of two members down, `revoke` must be repeated.
+With one of two members down, `revoke` must be repeated. A whole restore from a backup needs the farm's key, which is kept offline.
 
 ## Tried
 
@@ -40,5 +41,5 @@ the revocation.
 
 `test/known/fixed/x129-revocation-on-one-member-is-lost.sh` and `TestARevocationOutlastsRestartsAndRestores`.
 `test/known/fixed/x129-revoked-key-changes-restored-farm.sh` failed without the mark.
-`test/known/x129-restore-brings-back-revoked-key.sh` shows the reading, and `x129-revoked-key-accepts-the-loss.sh` the second part. Both are
-expected to fail.
+`test/known/x129-restore-brings-back-revoked-key.sh` shows the reading, and is expected to fail.
+`test/known/fixed/x129-revoked-key-accepts-the-loss.sh` failed while any publisher's key could accept the loss.

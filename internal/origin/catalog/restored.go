@@ -13,6 +13,6 @@ func CheckRestored(taken time.Time) error {
 		return nil
 	}
 	return retry.Later(fmt.Errorf("the farm refuses tags and changes, since it was restored from the backup of %s, and lacks any later change or revoked key: "+
-		"start a member on a newer copy, or revoke those keys again, accept the loss with `swarmboot forget --lost-history`, and then check every tag",
+		"start a member on a newer copy, or revoke those keys again, accept the loss with `swarmboot forget --lost-history --key farm.key`, and then check every tag",
 		taken.Format(time.RFC3339)))
 }

@@ -65,6 +65,9 @@ func IsLabel(name string) bool {
 // String names the key in a log, and in a revocation.
 func (h Holder) String() string { return cmp.Or(h.Label, unlabelled+string(h.Role)) }
 
+// IsFarm reports whether a peer holds the farm's own key.
+func (h Holder) IsFarm() bool { return h.Label == farmLabel }
+
 // MayAdd fails if a name is outside the key's prefix.
 func (h Holder) MayAdd(name string) error {
 	if !strings.HasPrefix(name, h.Prefix) {
