@@ -14,7 +14,7 @@
 // An early upload puts its pieces in a spool on the disk, so that the link does not hold up the digest. The spool drains to the
 // origins from the start, and meanwhile lends them the pieces that hosts ask for. The origins keep those, and copy them
 // from each other once the rest has been sent. They are then offered like any piece, so only what an origin still lacks is sent again.
-// It cannot lend what it takes over from a base, so it goes in two stages if an origin lacks some of that.
+// It cannot lend what it takes over from a base, so the origins reread that first. It goes in two stages if one lacks a sound copy.
 //
 // The first binding is the commit point. Any later failure is originapi.ErrUnknown, since the origins may finish by themselves.
 package upload

@@ -48,7 +48,7 @@ type Upload struct {
 	name      string
 	base      string         // see catalog.Binding
 	lookedUp  sync.Map       // store.Record, by digest
-	baseCheck errgroup.Group // fails unless every origin has an early upload's base whole
+	baseCheck errgroup.Group // fails unless every origin has a sound copy of an early upload's base
 
 	tags   []string // that move once the image is safe
 	warms  bool     // and once the hosts are warm
@@ -132,13 +132,13 @@ func (u *Upload) Image(ctx context.Context, name string) (_ store.Record, failur
 }
 
 // ReadAhead has the origins start to reread an image that most of the upload's pieces will come from.
-// An early upload leaves that until it is bootable, and only asks whether they know of a piece that it lacks.
+// An early upload waits for their verdict, since it cannot lend those pieces.
 func (u *Upload) ReadAhead(digest piece.Name) {
 	found, _ := u.lookedUp.Load(digest)
 	base, _ := found.(store.Record) // an origin refuses a zero record
 	for _, origin := range u.remaining().Origins() {
 		if u.early != nil {
-			u.baseCheck.Go(func() error { return u.lease(origin).Ready(u.dealWith(u.ctx, origin), base, originapi.Whole) })
+			u.baseCheck.Go(func() error { return u.lease(origin).Ready(u.dealWith(u.ctx, origin), base, originapi.Sound) })
 		} else {
 			u.background.Go(func() { _ = u.lease(origin).ReadAhead(u.ctx, digest) }) // Finish meets any failure
 		}
