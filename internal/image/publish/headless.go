@@ -138,7 +138,8 @@ func isWhole(ctx context.Context, source Config) bool {
 		return err == nil
 	}
 	for at := int64(0); at < in.size && err == nil; at += chunkBytes {
-		if at = in.disk.nextData(at); at < in.size {
+		at = in.disk.nextData(at)
+		if at < in.size {
 			err = cmp.Or(ctx.Err(), in.disk.read(buffer[:min(chunkBytes, in.size-at)], at))
 		}
 	}
