@@ -150,3 +150,9 @@ Up to four runs of the history test and two of the origin's, those under the rac
 | `TestAnOriginOnASnapshotFromItsLoneDaysWaitsForCallsAndThenOwnsUp` | 0 of 14 | |
 
 One batch of the origin's tests also ran out of its five minutes. The window in `outlastSeat` was [closed later](bugs/X157-vote-lost-after-its-fault.md).
+
+## Two cores again
+
+At df1f1091 these lanes ran once each on two cores, which other work sometimes shared: `fixed` in 35 minutes, `history` in 19, `unit` in 16,
+`faults` in 6, `known` in 3 and `lab` in 3. All passed but for [one script](bugs/N2410-du-meets-a-renamed-file.md). `test/known` has outgrown the
+30 minutes that `go test` gave each package, so that is now 90. Each script keeps its own limit.

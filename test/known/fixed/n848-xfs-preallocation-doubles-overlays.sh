@@ -8,7 +8,9 @@ O = os.environ["SWARMBOOT_ORIGINS"] = "127.0.0.1:23190"
 origin(); until(lambda: sb("images", check=False).returncode == 0); image("a", 96)
 sh(f"truncate -s 1G dev; mkfs.xfs -q -K dev; mkdir fs; mount -o loop{',allocsize=64k' * CONTROL} dev fs"); mounts.append(W + "/fs")
 daemon("n", "node", "--listen", "127.0.0.1:23200", "--data", "fs/n", "--memory", "128MiB", "--cache-size", "256MiB", "--no-keep-awake"); until(lambda: status("fs/n"))
-def taken(folder, *how): return int(sp.check_output(["du", "-sm", *how, folder]).split()[0])
+def taken(folder, *how): # du fails if the node renames a file under it, and only a whole count is taken
+    counts = (sp.run(["du", "-sm", *how, folder], stdout=sp.PIPE) for _ in range(100))
+    return next(int(count.stdout.split()[0]) for count in counts if count.returncode == 0)
 sb("attach", "a", "--vm", "v", "--size", "1GiB", "--overlay-limit", "256MiB", "--data", "fs/n"); d = Disk("a", "v", "fs/n"); data, written = os.urandom(1 << 20), 0
 for k in range(96): assert d.read(k << 20, 1 << 20)[0] == 0
 until(lambda: taken("fs/n/cache", "--apparent-size") >= 96, 60)
