@@ -31,3 +31,5 @@ The worst read of the script then took 1.04 to 1.84 s in eleven runs on quiet co
 ## Traced again
 
 Still open. [Tracing the late reads](../late-reads.md) has the latest runs and the designs that were tried.
+
+[An account of the first two seconds](../first-two-seconds.md) has six more designs, of which none was kept.

@@ -64,3 +64,5 @@ Unchanged: the worst read took 1.86 to 2.25 s in five runs, and 2.03 to 2.10 s i
 ## Traced again
 
 Still open. [Tracing the late reads](../late-reads.md) has the designs that were tried, and [a later entry](../busy-full-links.md) has more, and the latest runs.
+
+[An account of the first two seconds](../first-two-seconds.md) has six more designs, of which none was kept.

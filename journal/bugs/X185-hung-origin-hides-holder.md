@@ -30,3 +30,6 @@ None.
 `nextInSweep` can pass over an origin that has owed the piece for 3 s, and has sent no other meanwhile. With that the script's read took 6 s, and no
 scenario of the scheduler changed. It is left out only because there was no time to run the fault tests with it: a read that waits for an early publisher
 or an overloaded origin may sweep too. Limiting that rule to trusted origins did not help, since this one is suspect most of the time.
+
+The rule was built a second time. The script's read took 7 s in one run, and a scenario with two mute origins failed without the rule.
+The fault tests were again not run with it, so it is still left out.

@@ -59,3 +59,5 @@ A host that has relapsed often may be passed over for up to 10 s after it has re
 ## Traced again
 
 Still open. [Tracing the late reads](../late-reads.md) has the designs that were tried, and [a later entry](../busy-full-links.md) has more, and the latest runs.
+
+[An account of the first two seconds](../first-two-seconds.md) has six more designs, of which none was kept.
