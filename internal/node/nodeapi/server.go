@@ -58,11 +58,8 @@ func handler(n Node) http.Handler {
 	handle("POST", "file-failed", command(n.FileFailed))
 	mux.Handle("POST /"+protocol+"/lease", serveLease(n))
 	handle("POST", "detach", command(func(ctx context.Context, d detachRequest) (Detached, error) {
-		if d.ID != nil {
-			d.Detach.ID = *d.ID
-			if *d.ID == "" {
-				return Detached{}, BadRequest.Errorf("the id is empty: give one, or leave it out to detach whichever disk the VM has")
-			}
+		if d.ID != nil && (strict.Unmarshal(d.ID, &d.Detach.ID) != nil || d.Detach.ID == "") {
+			return Detached{}, BadRequest.Errorf("the id is empty or not a string: give one, or leave it out to detach whichever disk the VM has")
 		}
 		return n.Detach(ctx, d.Detach)
 	}))
@@ -84,10 +81,10 @@ func handler(n Node) http.Handler {
 	})
 }
 
-// detachRequest tells an empty ID, as from a script's unset variable, from none.
+// detachRequest tells an empty or null ID, as from a script's unset variable, from none.
 type detachRequest struct {
 	Detach
-	ID *string `json:"id"`
+	ID json.RawMessage `json:"id"`
 }
 
 // forVisible refuses a call that leads to a connection to a disk, if the node would refuse that. A disk's socket cannot say why.
