@@ -17,6 +17,7 @@ Any file that starts a container counted as a first part, even if the container 
 `isWhole` reads the disk in the first file. If all of it is there, the second is no part of it.
 
 A first file that cannot be read alone still counts as a part: a kind such as 7z or LUKS, an overlay, or an image that is being written.
+That is open, and `test/known/n2400-*.sh` shows it.
 
 ## Test
 
