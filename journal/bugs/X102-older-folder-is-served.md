@@ -18,41 +18,36 @@ Every sign of how far the log had got lay in that folder, and went back with it.
 Each overlay has a watermark in `/dev/shm`, which is raised before a write or flush is acknowledged. A shorter log is refused while
 a guest or job from before lives, and otherwise gets the trouble `failed_writes`. No guest outlives the host's memory.
 
-A node that comes back with another `/dev/shm` has no watermark, and then sees only what 0.5.0 saw. The manual asks for the host's.
+The watermark lists the clients too, since a copy from before the guest connected has no marker of it.
+
+A node that has lost `/dev/shm` goes by the overlay's stamp, an empty file that is named for its own time of birth. No copy keeps that
+time. The name changes at each start and stop, so a restore in place must make the file anew too. Such a copy is refused while a marked
+guest or job lives. After that it serves only processes that start later, since it may lack a guest's marker.
 
 ## Test
 
-`TestTheWatermarkTellsAnOverlayThatWentBackFromAWholeOne` and `test/known/fixed/x102-*.sh`.
+`TestTheWatermarkTellsAnOverlayThatWentBackFromAWholeOne` and `test/known/fixed/x102-*.sh`, which fail without the fix.
 
 ## Cost
 
-One page of shared memory for each VM, a file and a mapping at each attach, and one atomic store for each batch of writes.
+For each VM, a page of shared memory, which now stays after a clean stop, and an empty file. An attach makes both, and syncs neither.
+Each connection writes to the page as it comes and goes, and each batch of writes makes one atomic store.
+
+A node that has lost `/dev/shm` keeps even a whole copy from live guests, since nothing tells it from an older one.
 
 ## Tried or weighed, and dropped
 
-A second receipt outside the folder was [dropped before](N806-clean-remount-refuses-whole-disk.md) for its system call on every
-write. A mapped page needs none.
+| Design | Why not |
+|---|---|
+| A second receipt outside the folder | It takes [a system call on every write](N806-clean-remount-refuses-whole-disk.md) |
+| A copy of the watermark at the top of the data folder (built) | The same, and it goes back with the whole folder |
+| A fence for every disk that has gone back, and no list of clients (built) | X133's script hung, probably because the fence kept a file's new server out for ever |
+| The stamp's inode number or handle | Some file systems change them at each mounting, which would refuse sound disks |
+| The stamp's time of change | So does the `chown -R` or new label with which a container may start |
 
 ## Still open
 
-If the node has lost `/dev/shm` and its data folder goes back, it starts from the very files that it would have if it had not run since the copy. A guest that
-reconnects says nothing of its writes, so no rule can refuse the one disk and serve the other. `test/known/x102-*.sh` shows it.
-
-Two narrower cases are open too, and can be fixed:
-
-- Without `/dev/shm`, only `vms/VM` or `vms/` goes back.
-- **Even with `/dev/shm`**, the copy is from before the guest connected. It has no marker of the guest, so the disk counts as unused,
-  and the guest reconnects and reads old bytes. `test/known/x102-folder-older-than-its-guest.sh` shows it.
-
-## Built, and not merged
-
-For the first case, each raise of the watermark also wrote 16 checksummed bytes, unsynced, to a file at the top of the data folder.
-Its name had the boot ID, so that it could not count after a power loss. A failed write only made it lag, so it could refuse a short
-log, but never outweighed a receipt. It was not mapped, since a store into a page of a full file system would crash the node.
-
-For the second, a disk that had gone back got the fence of `attach --socket` before its watermark was lowered.
-
-A script for each case failed without its fix and passed with it. The node's packages, `test/formats`, eight history tests and 140
-scripts of fixed bugs passed. But on six overloaded cores, `test/e2e` and the scripts of N1781, N1728 and one of X133 ran out of time.
-X133's hung in a second run too, and does not without the change, so the change is the likely cause.
-The cause was not found before the release's last CI run, so the change was left out.
+Without `/dev/shm`, a snapshot of the file system or device brings back the very files, with their times of birth, that the node would
+have if it had not run since. A guest that reconnects says nothing of its writes, so no rule can refuse the one disk and serve the other.
+`test/known/x102-*.sh` shows it. The stamp is as blind to a copy that was taken under 0.5.0, to any on a file system with no times of birth,
+and to one that is taken under a node which is then killed, and is written back in place before the next start.

@@ -255,6 +255,16 @@ func (s *Set) List() []Client {
 	return list
 }
 
+// Processes identifies the clients, and may include some that have exited. It never waits for the folder.
+func (s *Set) Processes() (ids []process.ID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, c := range s.clients {
+		ids = append(ids, c.id)
+	}
+	return ids
+}
+
 // AwaitNone gives the clients a moment to go, and describes one that stays.
 func (s *Set) AwaitNone(ctx context.Context) (err error) {
 	await(ctx, func() bool { err = s.CheckNone(); return err == nil })

@@ -122,8 +122,8 @@ func (t *Table) StopServing() error {
 			v.sockets.leaveFiles()
 			errs[i] = v.close()
 			_ = v.ledger.Save() // EndRun tells the next run of a failure
-			if errs[i] == nil && v.refused == nil && !v.reliedOn() {
-				t.dropWatermark(v.record)
+			if v.disk != nil {
+				t.leaveForNextRun(v, errs[i] == nil)
 			}
 		})
 	}

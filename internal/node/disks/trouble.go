@@ -118,14 +118,14 @@ func (t *Table) noteRestart(v *vm) {
 	v.ledger.TrySave()
 }
 
-// notingPass tells a disk's ledger of a connection's handshake and of its first write.
+// notingPass tells a disk's ledger of a connection's handshake and of its first write, and the watermark of its end.
 type notingPass struct {
 	device.Pass
-	pid             int
-	arrived, writes func()
+	pid                   int
+	arrived, writes, left func()
 }
 
-func (t *Table) noting(pass device.Pass, v *vm, peer net.Conn, guest process.ID, away time.Duration) device.Pass {
+func (t *Table) noting(pass device.Pass, v *vm, c *continuity, peer net.Conn, guest process.ID, away time.Duration) device.Pass {
 	latest := func() *vm { return cmp.Or(t.vmNamed(v.record.Name), v) }
 	waited := func() bool {
 		disk := nodeapi.Disk{VM: v.record.Name}
@@ -145,7 +145,12 @@ func (t *Table) noting(pass device.Pass, v *vm, peer net.Conn, guest process.ID,
 			v.ledger.NoteWrite(ledger.Tenancy{ID: r.ID, Resumed: r.Resumed})
 			t.secure(v.ledger)
 		}
-	})}
+	}), func() { t.noteGuests(v, c) }}
+}
+
+func (p notingPass) Leave(served bool) {
+	p.Pass.Leave(served)
+	p.left()
 }
 
 func (p notingPass) Follow(presence func() device.Presence) {

@@ -39,11 +39,11 @@ type vm struct {
 	cutOff  time.Time         // when its guest lost the node; set only on the copy that is about to be served
 	refused error             // if set, the fields below are nil
 
-	sockets   sockets
-	boot      *boot.Boot
-	disk      *overlay.Disk
-	watermark *records.Watermark
-	server    io.Closer
+	sockets    sockets
+	boot       *boot.Boot
+	disk       *overlay.Disk
+	continuity *continuity
+	server     io.Closer
 }
 
 // findVMs reads the VMs' records and opens their sockets.
@@ -185,7 +185,7 @@ func (t *Table) restore(v *vm) *vm {
 // serve builds a disk's layers. It closes the sockets and the boot if it fails.
 func (t *Table) serve(v *vm, b *boot.Boot) (*vm, error) {
 	record := v.record
-	disk, watermark, err := t.openOverlay(v, b.Base())
+	disk, continuity, err := t.openOverlay(v, b.Base())
 	if err != nil {
 		v.sockets.Close()
 		b.Close()
@@ -203,7 +203,7 @@ func (t *Table) serve(v *vm, b *boot.Boot) (*vm, error) {
 	for slot, d := range record.All() {
 		admit := func(ctx context.Context, peer net.Conn) (device.Pass, error) {
 			connected()
-			return t.admit(ctx, v, slot, peer, b.Meter, away)
+			return t.admit(ctx, v, continuity, slot, peer, b.Meter, away)
 		}
 		socket := t.socket(record, slot)
 		changed := func(by device.Pass) { t.leases.recall(socket, by.(notingPass).pid) }
@@ -214,14 +214,14 @@ func (t *Table) serve(v *vm, b *boot.Boot) (*vm, error) {
 		}))
 	}
 	server := v.sockets.serve(devices)
-	return &vm{record: record, ledger: v.ledger, clients: v.clients, sockets: v.sockets, boot: b, disk: disk, watermark: watermark, server: server}, nil
+	return &vm{record: record, ledger: v.ledger, clients: v.clients, sockets: v.sockets, boot: b, disk: disk, continuity: continuity, server: server}, nil
 }
 
 // stranger marks the refusal of a user who has no right to the disk, which is no trouble of its guest's.
 type stranger struct{ error }
 
 // admit counts a connection as a client's, or says why it is not served.
-func (t *Table) admit(ctx context.Context, v *vm, slot int, peer net.Conn, meter *boot.Meter, away time.Duration) (device.Pass, error) {
+func (t *Table) admit(ctx context.Context, v *vm, c *continuity, slot int, peer net.Conn, meter *boot.Meter, away time.Duration) (device.Pass, error) {
 	caller, err := nodeapi.Peer(peer)
 	if err == nil && v.record.Owner == nil { // the socket is open to all who may control the node
 		if err := caller.May(v.record.Name, v.record.User); err != nil {
@@ -231,7 +231,7 @@ func (t *Table) admit(ctx context.Context, v *vm, slot int, peer net.Conn, meter
 	if err := cmp.Or(err, caller.CheckVisible()); err != nil {
 		return nil, err
 	}
-	if err := t.checkFence(v, caller.Process); err != nil {
+	if err := cmp.Or(t.checkFence(v, caller.Process), c.checkFence(v.record, caller.Process)); err != nil {
 		return nil, err
 	}
 	pass, err := meter.Admit(func() (*clients.Pass, error) {
@@ -255,7 +255,8 @@ func (t *Table) admit(ctx context.Context, v *vm, slot int, peer net.Conn, meter
 	if err != nil {
 		return nil, err
 	}
-	return t.noting(pass, v, peer, caller.Process, away), nil
+	t.noteGuests(v, c)
+	return t.noting(pass, v, c, peer, caller.Process, away), nil
 }
 
 // checkFence refuses a process that started before the disk's fence, unless it is already a client.
@@ -278,7 +279,7 @@ func (v *vm) close() error {
 		return v.sockets.Close()
 	}
 	defer v.boot.Close()
-	defer v.watermark.Close()
+	defer v.continuity.watermark.Close()
 	v.noteStall()
 	return errors.Join(v.server.Close(), v.disk.Close())
 }
