@@ -130,12 +130,24 @@ func (c *serveFilesCommand) NoteRefusal(ctx context.Context, cause error) {
 }
 
 // Lease implements diskpath.Node. A node of 0.5.0 grants none.
-func (c *serveFilesCommand) Lease(ctx context.Context, socket string) (recalled <-chan struct{}, end func(), _ error) {
-	leased, err := c.node().Lease(ctx, nodeapi.Lease{VM: c.VM, Socket: socket})
-	if errors.Is(err, nodeapi.NodeDown) {
-		return nil, nil, err
+func (c *serveFilesCommand) Lease(ctx context.Context, l nodeapi.Lease) (<-chan struct{}, error) {
+	l.VM = c.VM
+	recalled, err := c.node().Lease(ctx, l)
+	return recalled, unlessUnknown(err)
+}
+
+// Release implements diskpath.Node.
+func (c *serveFilesCommand) Release(ctx context.Context, l nodeapi.Lease) error {
+	l.VM = c.VM
+	_, err := c.node().Release(ctx, l)
+	return unlessUnknown(err)
+}
+
+func unlessUnknown(err error) error {
+	if errors.Is(err, nodeapi.UnknownCall) {
+		return nil
 	}
-	return leased.Recalled, leased.End, nil
+	return err
 }
 
 // Whole implements diskpath.Node.

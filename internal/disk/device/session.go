@@ -1,6 +1,7 @@
 package device
 
 import (
+	"cmp"
 	"context"
 	"syscall"
 
@@ -157,7 +158,7 @@ func (s *Session) modify(r Request, payload []byte) (err error) {
 		if err := s.pass.MayWrite(); err != nil {
 			return err
 		}
-		defer s.config.OnChange(s.pass)
+		defer func() { err = cmp.Or(err, s.config.OnChange(s.ctx, s.pass)) }()
 	}
 	disk := s.config.Disk
 	switch r.Op {

@@ -47,7 +47,7 @@ func newFile(f File, node *connection, handles *handles, refused func(error)) *f
 	attributes.SetTimes(&now, &now, &now)
 	return &file{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), node: node, handles: handles, refused: refused,
-		size: f.Size, readOnly: f.ReadOnly, attributes: attributes, pages: &pages{socket: f.Socket, isOpen: node.isOpen},
+		size: f.Size, readOnly: f.ReadOnly, attributes: attributes, pages: &pages{socket: f.Socket, handles: handles, due: make(chan struct{}, 1)},
 	}
 }
 
@@ -133,7 +133,7 @@ func (f *file) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	removed := f.handles.release(in.Fh)
 	if removed {
 		f.node.countOpens(-1)
-		go f.pages.endIfClosed()
+		go f.pages.giveUpIfClosed()
 	}
 }
 

@@ -166,3 +166,15 @@ func (all *handles) claim(id uint64, caller user) error {
 	h.Saw, h.Wrote = writer, true
 	return all.set(own, h)
 }
+
+// openers lists who has the file open.
+func (all *handles) openers() (users []user) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, h := range all.rows {
+		if h.ID != 0 && !slices.Contains(users, h.Opener) {
+			users = append(users, h.Opener)
+		}
+	}
+	return users
+}

@@ -1,24 +1,35 @@
 package diskpath
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"os/exec"
+	"slices"
 	"sync"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/platform/process"
+	"swarmboot/internal/platform/retry"
 )
 
 // pages keeps what the kernel has cached of a file true to the disk. Mappings, sendfile and splice use that cache whatever the server asks for.
-// A page is filled only under a lease, and all are dropped before that ends.
+// A page is filled only under a lease, and all are dropped before that is released.
 type pages struct {
-	socket string
-	lease  func() (recalled <-chan struct{}, end func(), _ error)
-	isOpen func() bool
+	socket  string
+	mount   uint64
+	handles *handles
+	lease   func(nodeapi.Lease) (recalled <-chan struct{}, hangUp func(), _ error)
+	due     chan struct{} // asks settle for a round
 
-	mu  sync.Mutex
-	end *func() // of the lease under which pages are filled, or nil
+	mu     sync.Mutex
+	number int64  // of the last lease
+	hangUp func() // on the lease under which pages are filled, or nil
+	named  []user // the openers in that lease
 }
 
 // fillsPage tells a read for the cache from a program's own, which names its owner.
@@ -27,41 +38,95 @@ func fillsPage(in *fuse.ReadIn) bool { return in.ReadFlags&fuse.READ_LOCKOWNER =
 // writesBack tells the write of a mapped page from a program's own.
 func writesBack(in *fuse.WriteIn) bool { return in.WriteFlags&fuse.WRITE_CACHE != 0 }
 
+// next names a lease. Its number is the host's uptime, which also rises from one server to the next. It needs p.mu.
+func (p *pages) next() nodeapi.Lease {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // every kernel has this clock
+	p.number = max(p.number+1, now.Nano())
+	return nodeapi.Lease{Socket: p.socket, Mount: p.mount, Number: p.number}
+}
+
 // cover comes before each read for the cache.
 func (p *pages) cover() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.end != nil {
+	openers := p.handles.openers()
+	if p.hangUp != nil && !slices.ContainsFunc(openers, func(u user) bool { return !slices.Contains(p.named, u) }) {
 		return nil
 	}
-	recalled, end, err := p.lease()
+	lease := p.next()
+	for _, u := range openers {
+		if id := process.Of(int(u.PID)); u != kernel && id.Start == u.Start {
+			lease.Openers = append(lease.Openers, id)
+		}
+	}
+	recalled, hangUp, err := p.lease(lease)
 	if err != nil {
+		hangUp()
+		p.giveUp() // the node may have granted it all the same
 		return err
 	}
-	p.end = &end
+	p.retire()
+	retired := make(chan struct{})
+	p.hangUp, p.named = func() { close(retired); hangUp() }, openers
 	go func() {
-		defer end()
-		<-recalled
-		p.mu.Lock()
-		current := p.end == &end
-		if current {
-			p.end = nil
-		}
-		p.mu.Unlock()
-		if current && p.isOpen() { // a read that this lease has covered has its page locked, so the kernel waits for it and drops it too
-			p.drop()
+		select {
+		case <-recalled:
+			p.giveUp()
+		case <-retired:
 		}
 	}()
 	return nil
 }
 
-// endIfClosed needs no drop, since the next open does that.
-func (p *pages) endIfClosed() {
+// retire fills no more pages under the present lease, which stays in force until a release. It needs p.mu.
+func (p *pages) retire() {
+	if p.hangUp != nil {
+		p.hangUp()
+		p.hangUp = nil
+	}
+}
+
+// giveUp has the pages dropped, and the leases released. It never waits.
+func (p *pages) giveUp() {
+	select {
+	case p.due <- struct{}{}:
+	default:
+	}
+}
+
+func (p *pages) giveUpIfClosed() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.end != nil && !p.isOpen() {
-		(*p.end)()
-		p.end = nil
+	if p.hangUp != nil && p.isClosed() {
+		p.giveUp()
+	}
+}
+
+// isClosed reports whether the pages need no drop, since the next open does that.
+func (p *pages) isClosed() bool { return len(p.handles.openers()) == 0 }
+
+// settle does what giveUp asks for, and repeats it until it succeeds.
+// A read that a retired lease has covered has its page locked, so the kernel waits for it and drops it too.
+func (p *pages) settle(ctx context.Context, node Node) {
+	for {
+		select {
+		case <-p.due:
+		case <-ctx.Done():
+			return
+		}
+		p.mu.Lock()
+		p.retire()
+		last := p.next()
+		p.mu.Unlock()
+		for !p.isClosed() && p.drop() != nil {
+			if !retry.Sleep(ctx, watchEvery) {
+				return
+			}
+		}
+		for again := true; again; {
+			again = node.Release(ctx, last) != nil && retry.Sleep(ctx, watchEvery)
+		}
 	}
 }
 
@@ -69,18 +134,22 @@ const dropperName = "drop-pages"
 
 // drop has another process open the file, which empties its cache. That waits, unkillably, for this server's answers. A thread of the
 // server, or any process that had the FUSE connection open, would therefore wait for ever if the server was killed.
-func (p *pages) drop() {
-	if path, _ := FileOf(p.socket); path != "" { // a file that is unmounted is lost anyway
-		dropper := exec.CommandContext(context.Background(), "/proc/self/exe")
-		dropper.Args, dropper.Env = []string{dropperName}, []string{"FILE=" + path, "GOMAXPROCS=1"} // as an argument, the path would look like a guest's
-		_ = dropper.Run()                                                                           // the writer goes on either way
+func (p *pages) drop() error {
+	path, err := FileOf(p.socket)
+	if path == "" {
+		return cmp.Or(err, os.ErrNotExist)
 	}
+	dropper := exec.CommandContext(context.Background(), "/proc/self/exe")
+	dropper.Args, dropper.Env = []string{dropperName}, []string{"FILE=" + path, "GOMAXPROCS=1"} // as an argument, the path would look like a guest's
+	return dropper.Run()
 }
 
 // Any program that can serve files can be their dropper, which then skips the rest of the program's start-up.
 func init() {
 	if len(os.Args) == 1 && os.Args[0] == dropperName {
-		_, _ = syscall.Open(os.Getenv("FILE"), syscall.O_RDONLY, 0) // see drop
+		if _, err := syscall.Open(os.Getenv("FILE"), syscall.O_RDONLY, 0); err != nil { // see drop
+			syscall.Exit(1)
+		}
 		syscall.Exit(0)
 	}
 }

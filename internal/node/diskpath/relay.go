@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -57,14 +58,18 @@ func newRelay(ctx context.Context, m mounted, node Node, giveUp func()) (*relay,
 	r.node.countOpens(open)
 	r.node.reclaim = slices.ContainsFunc(handles.rows, handle.holds)
 	root := newFile(m.File, r.node, handles, func(cause error) { node.NoteRefusal(ctx, cause) })
-	root.pages.lease = func() (<-chan struct{}, func(), error) {
-		_, redialled := r.node.current()
-		recalled, end, err := node.Lease(ctx, m.Socket)
-		if recalled == nil { // the next node may grant leases, and would know nothing of these pages
-			return redialled, func() {}, err
-		}
-		return recalled, end, nil
+	var table unix.Stat_t
+	if err := unix.Fstat(int(m.handles.Fd()), &table); err != nil {
+		return nil, err
 	}
+	root.pages.mount = table.Ino
+	root.pages.lease = func(l nodeapi.Lease) (<-chan struct{}, func(), error) {
+		ctx, hangUp := context.WithCancel(ctx)
+		_, redialled := r.node.current()
+		recalled, err := node.Lease(ctx, l)
+		return cmp.Or(recalled, redialled), hangUp, err // the next node may grant leases, and would know nothing of these pages
+	}
+	go root.pages.settle(ctx, node)
 	root.inheritAttributes(m.access)
 	r.protocol = fuse.NewProtocolServer(root, &fuse.MountOptions{
 		MaxWrite: maxWrite, MaxBackground: 64, DisableXAttrs: true, ExplicitDataCacheControl: true,
@@ -75,8 +80,8 @@ func newRelay(ctx context.Context, m mounted, node Node, giveUp func()) (*relay,
 			giveUp()
 		}
 	})
-	if open > 0 { // the last server's lease has ended with it
-		go root.pages.drop()
+	if len(handles.rows) > 0 { // the last server may have left a lease
+		root.pages.giveUp()
 	}
 	go r.releaseKilled(ctx)
 	return r, unix.SetNonblock(r.device, true)

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -76,9 +77,10 @@ type Node interface {
 	Fate(context.Context) Fate
 	// NoteRefusal returns once the node knows that a write is being refused, or cannot be told.
 	NoteRefusal(ctx context.Context, cause error)
-	// Lease returns a channel that closes once the bytes of that socket's disk may be kept no longer, and end, to say that they are gone.
-	// Both are nil if the node grants none. It fails only if the node is away.
-	Lease(ctx context.Context, socket string) (recalled <-chan struct{}, end func(), _ error)
+	// Lease returns a channel that closes once the disk's bytes may be kept no longer. It is nil if the node knows no leases.
+	Lease(context.Context, nodeapi.Lease) (recalled <-chan struct{}, _ error)
+	// Release says that the bytes of this lease and all earlier ones are gone.
+	Release(context.Context, nodeapi.Lease) error
 	// Whole reports whether the node vouches that the disk has every write that it has acknowledged.
 	Whole(context.Context) bool
 }

@@ -2,76 +2,48 @@ package disks
 
 import (
 	"context"
-	"slices"
-	"sync"
-	"sync/atomic"
-	"time"
+	"path/filepath"
 
+	"swarmboot/internal/disk/device"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/platform/vfs"
 )
 
-// recallPatience is how long a change waits for a lease to end, so that a file's server that is stopped cannot stop a socket's guest.
-const recallPatience = 5 * time.Second
-
-// leases lists who keeps bytes of a disk; see nodeapi.Lease.
-type leases struct {
-	mu  sync.Mutex               // orders the changes to all
-	all atomic.Pointer[[]*lease] // every write reads it, so a change replaces it
+// servedAt finds the disk that a file's server names, if the caller may use it.
+func (t *Table) servedAt(ctx context.Context, name, socket string) (_ *vm, slot int, _ error) {
+	v := t.vmNamed(name)
+	for ; v != nil && v.refused == nil && slot <= len(v.record.Disks); slot++ {
+		if t.socket(v.record, slot) == socket {
+			return v, slot, nodeapi.CallerOf(ctx).May(name, v.record.User)
+		}
+	}
+	return nil, 0, nodeapi.NoDisk.Errorf("VM %s has no disk with that socket", name)
 }
 
-type lease struct {
-	socket string
-	holder int    // a PID
-	recall func() // can be repeated
-	ended  chan struct{}
-}
+func (t *Table) leaseFolder(name string) string { return filepath.Dir(t.folders.Ledger(name)) }
 
 // Lease implements nodeapi.Node.
-func (t *Table) Lease(ctx context.Context, l nodeapi.Lease) (nodeapi.Leased, error) {
-	v, caller := t.vmNamed(l.VM), nodeapi.CallerOf(ctx)
-	for slot := 0; v != nil && slot <= len(v.record.Disks); slot++ {
-		if t.socket(v.record, slot) != l.Socket {
-			continue
-		}
-		if err := caller.May(l.VM, v.record.User); err != nil {
-			return nodeapi.Leased{}, err
-		}
-		return t.leases.grant(l.Socket, caller.Process.PID), nil
+func (t *Table) Lease(ctx context.Context, l nodeapi.Lease) (<-chan struct{}, error) {
+	if _, _, err := t.servedAt(ctx, l.VM, l.Socket); err != nil {
+		return nil, err
 	}
-	return nodeapi.Leased{}, nodeapi.NoDisk.Errorf("VM %s has no disk with that socket", l.VM)
+	return t.leases.Grant(vfs.Retrying(t.guestFiles(), t.dir.VMReserve.DoForGuest), t.leaseFolder(l.VM), l, nodeapi.CallerOf(ctx).Process)
 }
 
-func (s *leases) list() []*lease {
-	if all := s.all.Load(); all != nil {
-		return *all
+// Release implements nodeapi.Node.
+func (t *Table) Release(ctx context.Context, l nodeapi.Lease) (none struct{}, _ error) {
+	if _, _, err := t.servedAt(ctx, l.VM, l.Socket); err != nil {
+		return none, err
 	}
-	return nil
+	return none, t.leases.Release(t.dir.Files, l)
 }
 
-func (s *leases) grant(socket string, holder int) nodeapi.Leased {
-	l, recalled := &lease{socket: socket, holder: holder, ended: make(chan struct{})}, make(chan struct{})
-	end := sync.OnceFunc(func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.all.Store(new(slices.DeleteFunc(slices.Clone(s.list()), func(other *lease) bool { return other == l })))
-		close(l.ended)
-	})
-	l.recall = sync.OnceFunc(func() {
-		close(recalled)
-		time.AfterFunc(recallPatience, end)
-	})
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.all.Store(new(append(slices.Clip(s.list()), l)))
-	return nodeapi.Leased{Recalled: recalled, End: end}
-}
-
-// recall ends the leases that others than the writer have on a disk. The change must be readable by then, so that a later lease has it.
-func (s *leases) recall(socket string, writer int) {
-	for _, l := range s.list() {
-		if l.socket == socket && l.holder != writer {
-			l.recall()
-			<-l.ended
-		}
+// recalling returns what a change to a disk waits for.
+func (t *Table) recalling(name, socket string) func(context.Context, device.Pass) error {
+	late := func(keepers []int) {
+		t.log.Warn("a write waits until the disk's file has dropped its cached pages, or these processes have ended", "vm", name, "pids", keepers)
+	}
+	return func(ctx context.Context, by device.Pass) error {
+		return t.leases.Recall(ctx, t.dir.Files, socket, by.(notingPass).pid, late)
 	}
 }

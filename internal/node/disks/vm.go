@@ -96,6 +96,9 @@ func (t *Table) open(record records.VM) *vm {
 		}
 		return t.refuse(record, errors.New("it was never synced, since it was to end with its job, and since then the host has restarted or its file system was mounted anew"))
 	}
+	if err := t.leases.Load(t.dir.Files, t.leaseFolder(record.Name)); err != nil {
+		return t.refuse(record, err)
+	}
 	listeners, err := t.listen(record)
 	if err != nil {
 		return t.refuse(record, err)
@@ -205,12 +208,10 @@ func (t *Table) serve(v *vm, b *boot.Boot) (*vm, error) {
 			connected()
 			return t.admit(ctx, v, continuity, slot, peer, b.Meter, away)
 		}
-		socket := t.socket(record, slot)
-		changed := func(by device.Pass) { t.leases.recall(socket, by.(notingPass).pid) }
 		devices = append(devices, device.New(device.Config{
 			Name: nodeapi.ExportName(record.Name, d.Name), Disk: b.Meter.Disk(slots.NewDisk(disk, slot, d.Size)), ReadOnly: record.ReadOnly || record.Kept,
 			Admit: admit, OnRequest: t.config.OnRequest, OnRead: b.Meter.AddRead, OnDrop: dropped, OnRefusal: b.Meter.AddRefusal,
-			OnChange: changed, OnTurn: b.Meter.AddWait, Budget: t.requests, Log: t.log.With("vm", record.Name),
+			OnChange: t.recalling(record.Name, t.socket(record, slot)), OnTurn: b.Meter.AddWait, Budget: t.requests, Log: t.log.With("vm", record.Name),
 		}))
 	}
 	server := v.sockets.serve(devices)

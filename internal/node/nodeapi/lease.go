@@ -3,59 +3,59 @@ package nodeapi
 import (
 	"context"
 	"net/http"
+
+	"swarmboot/internal/platform/process"
 )
 
 // Lease asks for the right to keep a disk's bytes, as a file's server does when the kernel caches pages. The node recalls it when
-// another process changes the disk, and holds that change's reply until the lease has ended.
+// another process changes the disk, and holds that change's reply until the lease is released.
 type Lease struct {
 	VM     string `json:"vm"`
 	Socket string `json:"socket"` // that of the disk
-}
-
-// Leased is a lease that has been granted. It lasts as long as its call's connection.
-type Leased struct {
-	Recalled <-chan struct{} // for a client, it also closes if the node has gone
-	End      func()          // can be repeated
+	// Mount is the same for all servers of one mounted file, and Number rises with each of their leases.
+	Mount  uint64 `json:"mount"`
+	Number int64  `json:"number"`
+	// Openers have the file open, and so keep its pages even if it loses its server for good.
+	Openers []process.ID `json:"openers,omitempty"`
 }
 
 // serveLease grants a lease with the reply's header, and recalls it with the first byte after that.
 func serveLease(n Node) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		var leased Leased
+		var recalled <-chan struct{}
 		lease, err := decode[Lease](w, r)
 		if err == nil {
-			leased, err = n.Lease(r.Context(), *lease)
+			recalled, err = n.Lease(r.Context(), *lease)
 		}
 		if err != nil {
 			reply(w, nil, err)
 			return
 		}
-		defer leased.End()
 		_ = http.NewResponseController(w).Flush() // these fail only if the caller has gone
 		select {
-		case <-leased.Recalled:
+		case <-recalled:
 			_, _ = w.Write([]byte("\n"))
-			_ = http.NewResponseController(w).Flush()
-			<-r.Context().Done()
 		case <-r.Context().Done():
 		}
 	}
 }
 
-// Lease implements Node.
-func (c Client) Lease(ctx context.Context, l Lease) (Leased, error) {
-	ctx, end := context.WithCancel(ctx)
-	response, err := c.send(ctx, http.MethodPost, "lease", l) //nolint:bodyclose // closed when the lease ends
+// Lease implements Node. The channel also closes if the node goes or ctx ends, neither of which releases the lease.
+func (c Client) Lease(ctx context.Context, l Lease) (<-chan struct{}, error) {
+	response, err := c.send(ctx, http.MethodPost, "lease", l) //nolint:bodyclose // closed at the recall
 	if err != nil {
-		end()
-		return Leased{}, err
+		return nil, err
 	}
 	recalled := make(chan struct{})
 	go func() {
-		_, _ = response.Body.Read(make([]byte, 1)) // a failure ends the lease too
+		_, _ = response.Body.Read(make([]byte, 1)) // a failure is a recall too
 		close(recalled)
-		<-ctx.Done()
 		response.Body.Close()
 	}()
-	return Leased{recalled, end}, nil
+	return recalled, nil
+}
+
+// Release implements Node. It ends the mount's leases up to that number.
+func (c Client) Release(ctx context.Context, l Lease) (struct{}, error) {
+	return call[struct{}](ctx, c, http.MethodPost, "release", l)
 }

@@ -57,6 +57,7 @@ func handler(n Node) http.Handler {
 	handle("POST", "start", command(n.Start))
 	handle("POST", "file-failed", command(n.FileFailed))
 	mux.Handle("POST /"+protocol+"/lease", serveLease(n))
+	mux.Handle("POST /"+protocol+"/release", command(n.Release))
 	handle("POST", "detach", command(func(ctx context.Context, d detachRequest) (Detached, error) {
 		if d.ID != nil && (strict.Unmarshal(d.ID, &d.Detach.ID) != nil || d.Detach.ID == "") {
 			return Detached{}, BadRequest.Errorf("the id is empty or not a string: give one, or leave it out to detach whichever disk the VM has")
