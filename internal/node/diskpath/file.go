@@ -96,13 +96,14 @@ func (f *file) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) 
 // Open returns once the node counts the disk as used. Reads and writes pass the page cache by, so that
 // a write through a socket seldom has to wait until that is cleared.
 func (f *file) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	toWrite := in.Flags&syscall.O_ACCMODE != syscall.O_RDONLY
+	access := uint8(in.Flags & syscall.O_ACCMODE)
+	toWrite := access != syscall.O_RDONLY
 	if f.readOnly && toWrite {
 		return fuse.EROFS
 	}
 	out.OpenFlags = fuse.FOPEN_NOFLUSH | fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES
 	out.Fh = in.Unique &^ resent
-	status := f.addHandle(out.Fh, userOf(in.Pid), toWrite)
+	status := f.addHandle(out.Fh, userOf(in.Pid), access)
 	if status.Ok() {
 		status = f.node.do(in.Unique, func(*nbd.Client) error { return nil })
 	}
@@ -114,10 +115,10 @@ func (f *file) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.
 
 // addHandle gives a writer a moment to go, since the kernel tells of a close only after that has returned.
 // Beside a loop device it then admits the opener, who may be setting up another.
-func (f *file) addHandle(id uint64, opener user, toWrite bool) fuse.Status {
+func (f *file) addHandle(id uint64, opener user, access uint8) fuse.Status {
 	for began := time.Now(); ; time.Sleep(lookEvery) {
 		late := time.Since(began) > clients.PartingTime
-		added, err := f.handles.open(id, opener, func(writer user) bool { return !toWrite || late && writer == kernel })
+		added, err := f.handles.open(id, opener, access, func(writer user) bool { return access == syscall.O_RDONLY || late && writer == kernel })
 		if added {
 			f.node.countOpens(1)
 		}
@@ -139,14 +140,14 @@ func (f *file) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 
 // claim says whether a handle may change the disk. Any thread may write a mapped page back, through the handle that was last mapped for writing.
 func (f *file) claim(handle uint64, thread uint32, mapped bool) fuse.Status {
-	if f.handles.wrote(handle) {
-		return fuse.OK
+	var err error
+	if mapped {
+		if err = f.handles.checkStores(handle); err == nil {
+			err = f.handles.claim(handle, nobody)
+		}
+	} else if !f.handles.wrote(handle) {
+		err = f.handles.claim(handle, userOf(thread))
 	}
-	caller := nobody
-	if !mapped {
-		caller = userOf(thread)
-	}
-	err := f.handles.claim(handle, caller)
 	if errors.Is(err, os.ErrClosed) { // the request has been abandoned
 		return fuse.EIO
 	} else if err != nil {
@@ -173,7 +174,12 @@ func (f *file) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.Rea
 	})
 }
 
-func (f *file) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+func (f *file) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (_ uint32, result fuse.Status) {
+	defer func() {
+		if writesBack(in) && !result.Ok() { // the page has bytes that the disk lacks
+			f.pages.giveUp()
+		}
+	}()
 	p := data[:f.within(in.Offset, uint64(len(data)))]
 	if len(p) == 0 {
 		return 0, fuse.Status(syscall.ENOSPC)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"syscall"
 
 	"swarmboot/internal/platform/lazy"
 	"swarmboot/internal/platform/process"
@@ -51,7 +52,9 @@ type handle struct {
 	Opener user
 	Saw    user // who has been the writer while it was open
 	Wrote  bool
-	_      [23]byte
+	Access uint8 // its O_ACCMODE
+	Mixed  bool  // its mappings may have the stores of several processes
+	_      [21]byte
 }
 
 // holds reports whether it is one of the writer's.
@@ -99,13 +102,13 @@ func (all *handles) set(row int, h handle) error {
 var errOtherWriter = errors.New("another process has written to this file")
 
 // open adds a handle, unless the file has another writer, beside whom it may not be. It can be repeated.
-func (all *handles) open(id uint64, opener user, mayBeBeside func(writer user) bool) (added bool, _ error) {
+func (all *handles) open(id uint64, opener user, access uint8, mayBeBeside func(writer user) bool) (added bool, _ error) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if all.find(id) >= 0 {
 		return false, nil
 	}
-	h := handle{ID: id, Opener: opener}
+	h := handle{ID: id, Opener: opener, Access: access}
 	if row := slices.IndexFunc(all.rows, handle.holds); row >= 0 {
 		h.Saw = all.rows[row].Saw
 		if h.Saw != opener && !mayBeBeside(h.Saw) {
@@ -165,6 +168,31 @@ func (all *handles) claim(id uint64, caller user) error {
 	}
 	h.Saw, h.Wrote = writer, true
 	return all.set(own, h)
+}
+
+var errMixed = errors.New("a mapping of this file was changed while several processes had it open for reading and writing")
+
+// checkStores refuses a mapped page that several processes could have stored to. All mappings share their pages, and the kernel says
+// neither who has one nor who has stored. It writes a mapping's pages back before it releases the handle, so each such process is still listed.
+func (all *handles) checkStores(id uint64) error {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	own := all.find(id)
+	if own < 0 {
+		return os.ErrClosed
+	}
+	mayStore := func(h handle) bool { return h.Access == syscall.O_RDWR }
+	if !slices.ContainsFunc(all.rows, func(h handle) bool { return mayStore(h) && (h.Mixed || h.Opener != all.rows[own].Opener) }) {
+		return nil
+	}
+	err := errMixed
+	for row, h := range all.rows { // a refused page stays in the cache, and the next store would bring all of it back
+		if mayStore(h) {
+			h.Mixed = true
+			err = errors.Join(err, all.set(row, h))
+		}
+	}
+	return err
 }
 
 // openers lists who has the file open.

@@ -2,6 +2,7 @@ package diskpath
 
 import (
 	"errors"
+	"syscall"
 	"testing"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -14,25 +15,25 @@ func TestAFileHasOneWriterAlsoUnderItsNextServer(t *testing.T) {
 	first, second := user{PID: 1}, user{PID: 2}
 	alone := func(user) bool { return false }
 	all := &handles{table: must.Get(newTable())}
-	must.Get(all.open(1, first, alone))
-	must.Get(all.open(2, second, alone))
+	must.Get(all.open(1, first, syscall.O_RDWR, alone))
+	must.Get(all.open(2, second, syscall.O_RDWR, alone))
 	must.Pass(t, all.claim(1, user{PID: 3})) // a child that has inherited the handle
-	must.Get(all.open(3, first, alone))
+	must.Get(all.open(3, first, syscall.O_RDWR, alone))
 	all.release(1)
 
 	all, open, err := loadHandles(all.table)
 	if open != 2 || err != nil {
 		t.Fatalf("the next server found %d handles: %v", open, err)
 	}
-	if _, err := all.open(4, second, alone); !errors.Is(err, errOtherWriter) {
+	if _, err := all.open(4, second, syscall.O_RDWR, alone); !errors.Is(err, errOtherWriter) {
 		t.Errorf("an open beside the writer gave %v", err)
 	}
 	all.release(3)
 	if err := all.claim(2, second); !errors.Is(err, errOtherWriter) {
 		t.Errorf("a write through a handle that has seen another writer gave %v", err)
 	}
-	must.Get(all.open(5, second, alone))
-	must.Get(all.open(6, first, alone))
+	must.Get(all.open(5, second, syscall.O_RDWR, alone))
+	must.Get(all.open(6, first, syscall.O_RDWR, alone))
 	must.Pass(t, all.claim(5, kernel), all.claim(6, kernel)) // two loop devices
 }
 

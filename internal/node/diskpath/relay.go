@@ -184,7 +184,7 @@ func (r *relay) pass(request []byte) bool {
 		return false
 	case header.Opcode == opRead && fits(read.Offset, read.Size) && !fillsPage(read):
 		r.pipeline.QueueRead(header.Unique, read.Offset, read.Size)
-	case header.Opcode == opWrite && fits(write.Offset, write.Size) && r.handles.wrote(write.Fh):
+	case header.Opcode == opWrite && fits(write.Offset, write.Size) && r.handles.wrote(write.Fh) && !writesBack(write):
 		r.pipeline.QueueWrite(header.Unique, write.Offset, request[unsafe.Sizeof(*write):][:write.Size], isDurable(write))
 	case header.Opcode == opFsync:
 		r.pipeline.QueueFlush(header.Unique)
