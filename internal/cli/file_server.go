@@ -143,6 +143,14 @@ func (c *serveFilesCommand) Release(ctx context.Context, l nodeapi.Lease) error 
 	return unlessUnknown(err)
 }
 
+// Resign implements diskpath.Node. It soon gives up, since an opener cannot be killed meanwhile.
+func (c *serveFilesCommand) Resign(ctx context.Context, socket string) error {
+	ctx, cancel := context.WithTimeout(ctx, 3*clients.PartingTime)
+	defer cancel()
+	_, err := c.node().Resign(ctx, nodeapi.Resign{VM: c.VM, Socket: socket})
+	return unlessUnknown(err)
+}
+
 func unlessUnknown(err error) error {
 	if errors.Is(err, nodeapi.UnknownCall) {
 		return nil

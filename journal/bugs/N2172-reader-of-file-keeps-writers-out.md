@@ -1,7 +1,5 @@
 # N2172: a reader of a file keeps later writers out
 
-This is open. It refuses writes, and loses nothing.
-
 ## Who found it
 
 A model tester, working on clients and connectors.
@@ -15,11 +13,19 @@ The other order fails too: after a write through the socket, a new open of the f
 
 The node gives the file's server one role, which lasts until the server hangs up. It does that only at the file's last close.
 
+## Fix
+
+The server gives its role back with the call `resign`, when the last handle that can write is closed, and before the next is opened.
+The node then treats it as a newcomer. A handle that was open during a write through the socket still never writes, and until it is closed, nor does any other.
+
 ## Test
 
-`test/known/n2172-*.sh` shows the first order.
+`test/known/fixed/n2172-*.sh`, which fails without the fix.
+
+## Cost
+
+One call to the node after a writer's last close, and one in a writer's open beside readers.
 
 ## Weighed and dropped
 
-No fix was built. If the server dialled again at each change of writer, the disk would count as unused in between, and a `detach`
-could take it from the reader. A sound fix needs a request by which a client gives its role back.
+If the server dialled again at each change of writer, the disk would count as unused in between, and a `detach` could take it from the reader.

@@ -51,6 +51,7 @@ type client struct {
 	cutOff  bool    // the node or an earlier run of it dropped its connection, and it has not reconnected and hung up since
 	cutFrom uint64  // the disks to which that applies, as in marker
 	copier  bool    // it stands for one connection; see ExpectCopier
+	server  bool    // it is a FileServer
 	only    uint64  // the disk that a file server's entry stands for; 0 for any other process, and if the VM has one disk
 }
 
@@ -59,8 +60,8 @@ type client struct {
 const FileServer = "serve-files"
 
 func newClient(m marker) *client {
-	c := &client{marker: m}
-	if m.disks != 0 && m.id.Name() == FileServer {
+	c := &client{marker: m, server: m.id.Name() == FileServer}
+	if c.server {
 		c.only = m.disks
 	}
 	return c

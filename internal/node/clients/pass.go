@@ -40,8 +40,8 @@ func (p *Pass) Follow(presence func() device.Presence) {
 func (p *Pass) connected() bool { return p.presence == nil || p.presence() == device.Connected }
 func (p *Pass) open() bool      { return p.presence == nil || p.presence() != device.Closed }
 
-// ReadOnly reports whether the process must be offered a read-only disk.
-func (p *Pass) ReadOnly() bool { return p.readOnly }
+// ReadOnly reports whether the process must be offered a read-only disk. A file server never is, since it may Resign.
+func (p *Pass) ReadOnly() bool { return !p.client.server && p.readOnly }
 
 // Wrote reports whether MayWrite has succeeded. Neither it nor Claim can wait or fail after that.
 func (p *Pass) Wrote() bool { return p.wrote.Load() }

@@ -20,6 +20,7 @@ type file struct {
 	node     *connection
 	handles  *handles
 	pages    *pages
+	turns    *turns
 	refused  func(cause error) // hears of a refused write before its caller does
 	size     int64
 	readOnly bool
@@ -46,7 +47,7 @@ func newFile(f File, node *connection, handles *handles, refused func(error)) *f
 	now := time.Now()
 	attributes.SetTimes(&now, &now, &now)
 	return &file{
-		RawFileSystem: fuse.NewDefaultRawFileSystem(), node: node, handles: handles, refused: refused,
+		RawFileSystem: fuse.NewDefaultRawFileSystem(), node: node, handles: handles, refused: refused, turns: &turns{node: node, handles: handles},
 		size: f.Size, readOnly: f.ReadOnly, attributes: attributes, pages: &pages{socket: f.Socket, handles: handles, due: make(chan struct{}, 1)},
 	}
 }
@@ -103,7 +104,15 @@ func (f *file) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.
 	}
 	out.OpenFlags = fuse.FOPEN_NOFLUSH | fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES
 	out.Fh = in.Unique &^ resent
+	if toWrite {
+		if status := f.turns.begin(in.Unique); !status.Ok() {
+			return status
+		}
+	}
 	status := f.addHandle(out.Fh, userOf(in.Pid), access)
+	if status.Ok() && toWrite {
+		f.turns.await()
+	}
 	if status.Ok() {
 		status = f.node.do(in.Unique, func(*nbd.Client) error { return nil })
 	}
@@ -131,10 +140,14 @@ func (f *file) addHandle(id uint64, opener user, access uint8) fuse.Status {
 }
 
 func (f *file) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
+	couldWrite := f.handles.mayWrite()
 	removed := f.handles.release(in.Fh)
 	if removed {
 		f.node.countOpens(-1)
 		go f.pages.giveUpIfClosed()
+	}
+	if removed && couldWrite {
+		go f.turns.end()
 	}
 }
 

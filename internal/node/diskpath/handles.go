@@ -195,6 +195,13 @@ func (all *handles) checkStores(id uint64) error {
 	return err
 }
 
+// mayWrite reports whether any handle can write, or is one of the writer's.
+func (all *handles) mayWrite() bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return slices.ContainsFunc(all.rows, func(h handle) bool { return h.Access != syscall.O_RDONLY || h.holds() })
+}
+
 // openers lists who has the file open.
 func (all *handles) openers() (users []user) {
 	all.mu.Lock()

@@ -62,6 +62,7 @@ func newRelay(ctx context.Context, m mounted, node Node, giveUp func()) (*relay,
 	if err := unix.Fstat(int(m.handles.Fd()), &table); err != nil {
 		return nil, err
 	}
+	root.turns.resign = func() error { return node.Resign(ctx, m.Socket) }
 	root.pages.mount = table.Ino
 	root.pages.lease = func(l nodeapi.Lease) (<-chan struct{}, func(), error) {
 		ctx, hangUp := context.WithCancel(ctx)

@@ -81,6 +81,8 @@ type Node interface {
 	Lease(context.Context, nodeapi.Lease) (recalled <-chan struct{}, _ error)
 	// Release says that the bytes of this lease and all earlier ones are gone.
 	Release(context.Context, nodeapi.Lease) error
+	// Resign says that nobody can write through the file of that socket's disk.
+	Resign(ctx context.Context, socket string) error
 	// Whole reports whether the node vouches that the disk has every write that it has acknowledged.
 	Whole(context.Context) bool
 }

@@ -32,6 +32,7 @@ type Node interface {
 	Start(context.Context, Start) (Disk, error)
 	FileFailed(context.Context, FileFailure) (Disk, error)
 	Lease(context.Context, Lease) (recalled <-chan struct{}, _ error)
+	Resign(context.Context, Resign) (struct{}, error)
 	Release(context.Context, Lease) (struct{}, error)
 	Detach(context.Context, Detach) (Detached, error)
 	GivenUp(ctx context.Context, id string) (bool, error)

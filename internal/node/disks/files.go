@@ -38,6 +38,15 @@ func (t *Table) Release(ctx context.Context, l nodeapi.Lease) (none struct{}, _ 
 	return none, t.leases.Release(t.dir.Files, l)
 }
 
+// Resign implements nodeapi.Node.
+func (t *Table) Resign(ctx context.Context, r nodeapi.Resign) (none struct{}, _ error) {
+	v, slot, err := t.servedAt(ctx, r.VM, r.Socket)
+	if err == nil {
+		v.clients.Resign(ctx, nodeapi.CallerOf(ctx).Process, slot)
+	}
+	return none, err
+}
+
 // recalling returns what a change to a disk waits for.
 func (t *Table) recalling(name, socket string) func(context.Context, device.Pass) error {
 	late := func(keepers []int) {
