@@ -155,7 +155,8 @@ func (f *file) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 func (f *file) claim(handle uint64, thread uint32, mapped bool) fuse.Status {
 	var err error
 	if mapped {
-		if err = f.handles.checkStores(handle); err == nil {
+		err = f.handles.checkStores(handle)
+		if err == nil {
 			err = f.handles.claim(handle, nobody)
 		}
 	} else if !f.handles.wrote(handle) {

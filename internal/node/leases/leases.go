@@ -140,7 +140,8 @@ func (s *Set) Grant(disk vfs.FS, folder string, asked nodeapi.Lease, server proc
 	if err := vfs.ReplaceFile(vfs.WithoutSyncs(disk), l.path, text, 0o600); err != nil {
 		return nil, err
 	}
-	if l = s.add(l); !server.Alive() { // its successor's release may have come first
+	l = s.add(l)
+	if !server.Alive() { // its successor's release may have come first
 		return nil, errors.Join(errors.New("the file's server has ended"), s.end(disk, l))
 	}
 	return l.recalled, nil
