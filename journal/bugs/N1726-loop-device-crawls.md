@@ -18,8 +18,10 @@ The kernel throttles the node's appends to the overlay for the loop device's dir
 - The tester found that `PR_SET_IO_FLUSHER` cures an ordinary node. A build that set it in every process of the program was killed for lack of memory
   in the script's cgroup, in one run, which is worse than the crawl. The call also needs `CAP_SYS_RESOURCE`, which a run without root lacks, and with
   which the packaged node could exceed quotas and take root's reserved blocks.
+- A build set the flag on one thread, around each append. The disk then took 5,364 and 7,980 KiB in 10 s in two runs.
+  Without it, it took none. It was dropped, since that is still slow, and needs the same capability.
 
-Not tried: the flag on the appending threads alone, and appends with `O_DIRECT`, which need no privilege but change the overlay's layout.
+Not tried: appends with `O_DIRECT`, which need no privilege but change the overlay's layout.
 
 ## Test
 

@@ -13,6 +13,9 @@ The script exited 2 after 130 s, and printed nothing.
 Inferred from that time, which is one boot and the script's whole wait of 90 s. It waited for `login:`, but a guest that has run its test
 powers off, and nothing makes its prompt come first.
 
+That is not confirmed. In 49 runs on one shared core, the script passed and the guest prompted each time. The timer check is not the cause, since the
+guest already boots with `no_timer_check`.
+
 ## Fix
 
 The script waits for the prompt or the job's end, with the same limit. It still requires the test's output and exit code 0. It now prints

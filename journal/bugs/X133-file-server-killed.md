@@ -23,6 +23,10 @@ The file is still lost, though not the disk's writes, in two cases:
 - Both processes are killed. The kernel ends a connection with its last descriptor, and a third holder could be killed too.
 - Linux is older than 6.9, and cannot resend.
 
+No later process can mend the first case. In an experiment on Linux 7.3, an open descriptor gave ENOTCONN after both kills. A remount with a new
+`/dev/fuse` descriptor succeeded but ignored it: reading that one gave EPERM, as for no mount, and the file still gave ENOTCONN.
+Keeping the descriptor in the node was weighed, and not built. The node cannot start a server with the user's rights, so the file would hang in place of failing.
+
 A new server that could not reach the node at first gave an open file up, since the node then knows of no guest, and could serve a disk that has been cut short.
 It now waits, and gives up only if the disk has the trouble `failed_writes` or `unknown`, which [the watermark](X102-older-folder-is-served.md) makes sure of.
 The disk still gets the trouble `cut_off`.
