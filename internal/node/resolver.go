@@ -111,7 +111,7 @@ func (r *resolver) ask(ctx context.Context, ref catalog.Ref, lookUp lookup, allo
 		return originapi.Image{}, retry.Later(err)
 	}
 	last, err := r.ledger.LastKnown(ref.Name)
-	if errors.Is(err, originapi.ErrRemoved) {
+	if errors.Is(err, originapi.ErrRemoved) && !r.ledger.MayRevive(ref.Name) {
 		return originapi.Image{}, err
 	}
 	wasKnown := last.Name == ref.Name

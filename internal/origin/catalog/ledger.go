@@ -310,6 +310,13 @@ func (l *Ledger) Refuse(names []string) {
 	}
 }
 
+// MayRevive reports whether the farm could confirm a name as live. It cannot if the host has heard of its removal since the last accepted loss.
+func (l *Ledger) MayRevive(name string) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return !listed(l.page.Removed, name) || listed(l.page.Pardoned, name)
+}
+
 // Revive takes in that the farm has confirmed a name as live. That undoes only a removal from before an accepted loss.
 func (l *Ledger) Revive(name string) {
 	l.mu.Lock()
