@@ -164,6 +164,7 @@ func (o *Origin) checkReadied(r *http.Request, b *catalog.Binding) error {
 	case extent != originapi.Sound && b.Rereaders == 0:
 		return refused("image %s has not been reread", b.Record.Name)
 	default:
+		b.Uploaded = extent != originapi.Indexed
 		return nil
 	}
 }

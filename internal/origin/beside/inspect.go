@@ -144,7 +144,7 @@ func (f Folder) owed(st *store.Store) (debts, error) {
 	d.removed, d.nameless = s.Uses(), s.Nameless()
 	for _, record := range slices.Concat(unheld, unheldSpared) {
 		switch {
-		case s.NeverSafe(record.Name):
+		case s.MayBeUploading(record.Name):
 			d.removed = slices.DeleteFunc(d.removed, func(digest piece.Name) bool { return digest == record.Digest })
 			if d.live[record.Name] {
 				d.unfinished = append(d.unfinished, s.WithProvenance(record))

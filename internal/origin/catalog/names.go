@@ -38,6 +38,8 @@ type Binding struct {
 
 	// Rereaders leaves a new name only bootable, and its tags Pending. A name that is bound already keeps its stage.
 	Rereaders int `json:"rereaders,omitempty"`
+	// Uploaded says that the origin which binds the name has all of its pieces, as it has unless the publish is early.
+	Uploaded bool `json:"uploaded,omitempty"`
 	// Later has tags that are only promised, and Warm says that they wait until the hosts are warm.
 	Later []string `json:"later,omitempty"`
 	Warm  bool     `json:"warm,omitempty"`
@@ -65,7 +67,7 @@ func (s *State) bind(c Command, b Binding) (store.Record, []Tagged, error) {
 		}
 	}
 	if !s.upgraded() {
-		b.Base = ""
+		b.Base, b.Uploaded = "", false
 	}
 	before, bound := s.Names[record.Name]
 	if !bound {
@@ -77,7 +79,8 @@ func (s *State) bind(c Command, b Binding) (store.Record, []Tagged, error) {
 	record, s.Seq = record.Bare(), max(s.Seq, record.Seq)
 	if b.Rereaders > 0 {
 		if !bound {
-			s.Names[record.Name] = Name{Record: record, Pending: &Pending{Rereaders: b.Rereaders, Tags: b.Tags, Decision: s.History.Decided, Base: b.Base}}
+			s.Names[record.Name] = Name{Record: record,
+				Pending: &Pending{Rereaders: b.Rereaders, Tags: b.Tags, Decision: s.History.Decided, Base: b.Base, Uploaded: b.Uploaded}}
 		}
 		s.promise(record.Name, own, b.Warm)
 		return record, nil, nil

@@ -8,11 +8,12 @@ import (
 
 // This file tells which images no store owes.
 
-// NeverSafe reports whether an image is only bootable, or was when it was removed. Its upload may not have ended.
-func (c *Catalog) NeverSafe(name string) bool {
+// MayBeUploading reports whether an image was bound before its upload was known to have ended, and has not become safe since.
+func (c *Catalog) MayBeUploading(name string) bool {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	return c.state.Names[name].Pending != nil
+	pending := c.state.Names[name].Pending
+	return pending != nil && !pending.Uploaded
 }
 
 // Nameless gives the hosts that have disks on each digest which the farm does not keep, as when it has been restored from an older backup.

@@ -19,10 +19,11 @@ const (
 
 // Pending is what remains of the publish of an image that is only bootable. It never changes.
 type Pending struct {
-	Rereaders int      `json:"rereaders"`      // how many origins must read the image if its publisher does not finish
-	Tags      []string `json:"tags,omitempty"` // that move once it is safe
-	Decision  uint64   `json:"decision"`       // the binding's number in the History
-	Base      string   `json:"base,omitempty"` // see Binding
+	Rereaders int      `json:"rereaders"`          // how many origins must read the image if its publisher does not finish
+	Tags      []string `json:"tags,omitempty"`     // that move once it is safe
+	Decision  uint64   `json:"decision"`           // the binding's number in the History
+	Base      string   `json:"base,omitempty"`     // see Binding
+	Uploaded  bool     `json:"uploaded,omitempty"` // likewise
 }
 
 func (n Name) stage() Stage {
