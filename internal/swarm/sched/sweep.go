@@ -15,7 +15,8 @@ type sweep struct {
 // nextInSweep returns nil while an origin may yet send the piece, and at the end of the round.
 func (s *Scheduler) nextInSweep(f *fetch) *peer {
 	mayAnswer := func(p *peer) bool {
-		return p.failures == 0 && !slices.Contains(f.lacking, p) && (p.standing != suspect || s.now-p.suspectedAt < prefetchHedgeDelay)
+		return p.failures == 0 && !slices.Contains(f.lacking, p) && !s.withholds(p, f) &&
+			(p.standing != suspect || s.now-p.suspectedAt < prefetchHedgeDelay)
 	}
 	if slices.ContainsFunc(s.peers.origins, mayAnswer) {
 		return nil
@@ -28,4 +29,10 @@ func (s *Scheduler) nextInSweep(f *fetch) *peer {
 		}
 	}
 	return nil
+}
+
+// withholds reports that an origin has long owed the piece, and has sent no other meanwhile. One whose disk hangs still answers pings.
+func (s *Scheduler) withholds(p *peer, f *fetch) bool {
+	i := f.askOf(p)
+	return i >= 0 && s.now-max(f.asks[i].at, f.demandedAt, p.lastPiece) >= prefetchHedgeDelay
 }
