@@ -81,6 +81,20 @@ func TestANameAttachesBeforeItsTagMoves(t *testing.T) {
 	}
 }
 
+func TestABootableImageThatWasNotEarlyIsOwed(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	r.publishTagged("rc1", firstRelease, "latest")
+	owed := false
+	must.Pass(t, r.publishInStages(0, func(func()) {
+		r.expectOnlyBootable()
+		owed = !r.origins[0].catalog.MayBeUploading("rc2")
+	}))
+	if !owed {
+		t.Error("a backup would excuse a store that lacks the image")
+	}
+}
+
 func TestTheOriginsFinishForAKilledPublisherAndMendRot(t *testing.T) {
 	t.Parallel()
 	r := rigOnRealDisks(t, 2)

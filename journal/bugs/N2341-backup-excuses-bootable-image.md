@@ -19,7 +19,7 @@ The origin that binds a name notes `uploaded` if it has every piece. Such an ima
 
 ## Test
 
-None yet. The case was run by hand.
+`TestABootableImageThatWasNotEarlyIsOwed`, which checks the log's note and not `backup` itself. The whole case was run by hand, once without the fix and once with it.
 
 ## Cost
 

@@ -15,21 +15,16 @@ The origin answers pings, so it keeps going from suspect to half-open, and `next
 
 ## Fix
 
-None yet.
+`nextInSweep` passes over an origin that has owed the piece for 3 s, and has sent no other meanwhile. The script's read then takes about 7 s.
 
 ## Test
 
-`test/known/x185-*.sh`.
+`test/known/fixed/x185-*.sh`, and the scheduler's scenario with two mute origins, which failed without the rule.
 
 ## Cost
 
-None.
+A read that has waited 3 s for an early publisher or an overloaded origin may ask other hosts too. That was not measured.
 
 ## Tried or weighed, and dropped
 
-`nextInSweep` can pass over an origin that has owed the piece for 3 s, and has sent no other meanwhile. With that the script's read took 6 s, and no
-scenario of the scheduler changed. It is left out only because there was no time to run the fault tests with it: a read that waits for an early publisher
-or an overloaded origin may sweep too. Limiting that rule to trusted origins did not help, since this one is suspect most of the time.
-
-The rule was built a second time. The script's read took 7 s in one run, and a scenario with two mute origins failed without the rule.
-The fault tests were again not run with it, so it is still left out.
+Limiting the rule to trusted origins did not help, since this one is suspect most of the time.
