@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -43,10 +44,9 @@ func (in *input) watch(file *os.File, info fs.FileInfo, grace time.Duration) (*w
 
 func (in *input) startWatch(w *watch) (err error) {
 	if w.isDevice() {
-		if err := flushOverlapping(w.file, w.info); err != nil { // first, since it changes the file behind a loop device
-			return err
-		}
-		if err := in.claim(w.file); err != nil {
+		// The flush follows any unmount that the claim waits for, and precedes the stamp of the file behind a loop device, which it changes.
+		busy := in.claim(w)
+		if err := cmp.Or(flushOverlapping(w.file, w.info), busy); err != nil {
 			return err
 		}
 		if err := in.watchBehind(w); err != nil {
@@ -101,16 +101,21 @@ func (w *watch) refuseWriters() error {
 		}
 		return w.findWriter()
 	}
-	writer := look()
-	for deadline := time.Now().Add(w.grace); writer != "" && time.Now().Before(deadline); writer = look() {
-		time.Sleep(10 * time.Millisecond)
-	}
+	var writer string
+	w.outlast(func() bool { writer = look(); return writer != "" })
 	if err := w.refuseLoopWriters(); err != nil {
 		return err
 	} else if writer != "" {
 		return fmt.Errorf("%s %s, so it may be unfinished; wait until its writer has closed it, or give --sha256", w.file.Name(), writer)
 	}
 	return w.behind.refuseWriters()
+}
+
+// outlast looks again and again until somebody is no longer there, or the grace has passed.
+func (w *watch) outlast(there func() bool) {
+	for deadline := time.Now().Add(w.grace); there() && time.Now().Before(deadline); {
+		time.Sleep(10 * time.Millisecond)
+	}
 }
 
 // askForLease returns nil if nobody has a file open for writing, EAGAIN if somebody has, and another error if the
@@ -124,10 +129,14 @@ func askForLease(file *os.File) error {
 }
 
 // claim fails if a block device is mounted, and keeps it from being mounted.
-func (in *input) claim(device *os.File) error {
-	claim, err := os.OpenFile(device.Name(), os.O_RDONLY|os.O_EXCL, 0)
+func (in *input) claim(w *watch) (err error) {
+	var claim *os.File
+	w.outlast(func() bool {
+		claim, err = os.OpenFile(w.file.Name(), os.O_RDONLY|os.O_EXCL, 0)
+		return errors.Is(err, unix.EBUSY)
+	})
 	if errors.Is(err, unix.EBUSY) {
-		return fmt.Errorf("%s or one of its partitions is mounted or in use; unmount it, or publish a snapshot", device.Name())
+		return fmt.Errorf("%s or one of its partitions is mounted or in use; unmount it, or publish a snapshot", w.file.Name())
 	} else if err == nil {
 		in.files = append(in.files, claim)
 	}

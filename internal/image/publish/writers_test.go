@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -76,6 +77,18 @@ func TestADeviceInUseIsRefused(t *testing.T) {
 		}
 	}})
 	mustHold(t, disk, "a", data)
+}
+
+// A child that is forked during one publish holds that one's claim until its exec.
+func TestAClaimThatIsOnItsWayOutIsOutlasted(t *testing.T) {
+	device := attachLoop(t, writeSparse(t, content(1, 1<<20)))
+	file := must.Get(os.Open(device))
+	defer file.Close()
+	other := must.Get(os.OpenFile(device, os.O_RDONLY|os.O_EXCL, 0))
+	time.AfterFunc(200*time.Millisecond, func() { other.Close() })
+	in := input{stop: func() {}}
+	defer in.close()
+	must.Get(in.watch(file, must.Get(file.Stat()), time.Minute))
 }
 
 // A writable loop device keeps the kernel from vouching for its file, and the other one's path leads nowhere.
