@@ -10,7 +10,7 @@ A star marks a new test. Where a test holds the behaviour and only a constant ho
 | tuning | One guest cannot fill its host | `TestOneGuestCannotFillItsHost`, `TestTheLargestWriterIsRefusedFirstAndTheReserveStays` |
 | tuning | A trim succeeds on a full host | `TestAGuestCanTrimWhereNoFileCanBeMade` |
 | tuning | Each disk's share of memory, and when memory goes back | `TestEachOfManyDisksHasItsWholeShareAndNoMore`, `TestManyIdleNodesLeaveHalfOfTheirMachineAndGiveWay`, `TestTheNodeMakesWayInACgroupThatItsVMsFill` |
-| tuning | Probes and copies do not shape prefetch | `TestNoNumberOfProbesDisplacesABoot`, `TestACopyOfTheDiskIsNoBoot`, `TestACopyThatStallsHandsInNoProfile` |
+| tuning | Probes and copies do not shape prefetch | `TestNoNumberOfProbesDisplacesABoot`, `TestACopyOfTheDiskLeavesNoProfile`, `TestACopyThatStallsHandsInNoProfile` |
 | tuning | Late hosts get a warming order | `TestAnOrderReachesEachHostOnceUntilItExpires` |
 | keys | A node key cannot release another host's image | `TestOnlyAHostsSecretSpeaksForIt` |
 | keys | A daemon keeps its old key if the new one is bad | `TestRotationWithoutOutage`, `TestAnOriginShowsThatItCannotUseItsNewKey` |

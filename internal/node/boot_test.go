@@ -53,17 +53,44 @@ func TestABootAndItsProfileGoOnAfterALull(t *testing.T) {
 	eventually(t, "the origin has the whole profile", func() bool { return f.profiled(disk.Digest) == h.boot("vm").Pieces() })
 }
 
-func TestACopyOfTheDiskIsNoBoot(t *testing.T) {
+func TestACopyOfTheDiskIsNoBootEvenIfItPauses(t *testing.T) {
 	f := newFarm(t)
 	f.largeImage()
 	h := f.newHost(briefQuiet)
-	f.readMiBs(h.attach("copy", "large"), 0, 64)
+	disk := h.attach("copy", "large")
+	f.readMiBs(disk, 0, 48)
+	h.awaitVM("the pause", booted)
+	f.readMiBs(disk, 48, 64)
 	h.awaitVM("the copy is recognised", func(vm originapi.VM) bool { return vm.Copy && vm.Boot == 0 && !vm.Booting })
-	f.readMiBs(h.attach("brief", "large"), 0, 64)
-	for _, name := range []string{"brief", "copy"} {
-		if must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: name})).HandedIn {
-			t.Errorf("VM %s handed in a profile", name)
-		}
+	if must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "copy"})).HandedIn {
+		t.Error("the copy handed in a profile")
+	}
+	// A busy machine can add an earlier pause, at which too little has been read to tell a copy from a boot.
+	if pieces := f.profiled(disk.Digest); pieces >= profile.MinSweep {
+		t.Errorf("the image has a profile of %d pieces", pieces)
+	}
+}
+
+func TestABootKeepsItsTimeIfACopyFollows(t *testing.T) {
+	f := newFarm(t)
+	f.largeImage()
+	h := f.newHost(briefQuiet)
+	disk := h.attach("vm", "large")
+	f.readMiBs(disk, 30, 32)
+	h.awaitVM("the boot", booted)
+	f.readMiBs(disk, 0, 64)
+	if vm := h.awaitVM("the copy is recognised", func(vm originapi.VM) bool { return vm.Copy }); !booted(vm) {
+		t.Errorf("the boot is forgotten: %+v", vm)
+	}
+}
+
+func TestACopyOfTheDiskLeavesNoProfile(t *testing.T) {
+	f := newFarm(t)
+	f.largeImage()
+	h := f.newHost()
+	f.readMiBs(h.attach("copy", "large"), 0, 64)
+	if must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "copy"})).HandedIn {
+		t.Error("the copy handed in a profile")
 	}
 	if must.Get(h.Warm(t.Context(), nodeapi.Warm{Image: "large"})).Profiled {
 		t.Error("the image has a profile")

@@ -9,8 +9,8 @@ import (
 const (
 	// SweepPieces is how much of a large image's start shows a copy for what it is: about 2.5 GB.
 	SweepPieces = 1 << 15
-	// minSweep spares small images, which a real boot may well read from end to end.
-	minSweep = 512
+	// MinSweep spares small images, which a real boot may well read from end to end.
+	MinSweep = 512
 	// sweepSlack is how far out of order a copier's parallel requests may put its pieces.
 	sweepSlack = 64
 	sweepStep  = 64 << 20 // bytes of the index that are looked at in one go
@@ -18,23 +18,25 @@ const (
 
 // IsCopy reports whether the reads are those of a copy or a scan of the whole disk: mostly in ascending order,
 // and nine tenths of the image's pieces, or of its first SweepPieces. It fetches nothing.
-func (b Boot) IsCopy(x *index.Index) bool { return b.sweeps(x, x.Size()) }
+func (b Boot) IsCopy(x *index.Index) bool { return len(b.Offsets) >= MinSweep && b.sweeps(x, x.Size()) }
 
 // StartsLikeCopy is IsCopy for as much of the disk as the reads have reached.
 func (b Boot) StartsLikeCopy(x *index.Index) bool {
-	return len(b.Offsets) >= minSweep && b.sweeps(x, slices.Max(b.Offsets[len(b.Offsets)-sweepSlack:]))
+	return len(b.Offsets) >= MinSweep && b.MayStartCopy(x)
+}
+
+// MayStartCopy is StartsLikeCopy for reads that may be too few to tell.
+func (b Boot) MayStartCopy(x *index.Index) bool {
+	return len(b.Offsets) > 0 && b.sweeps(x, slices.Max(b.Offsets[max(0, len(b.Offsets)-sweepSlack):]))
 }
 
 func (b Boot) sweeps(x *index.Index, end int64) bool {
-	if len(b.Offsets) < minSweep {
-		return false
-	}
 	turn := make(map[int64]int, len(b.Offsets))
 	for i, offset := range b.Offsets {
 		turn[offset] = i
 	}
 	sorted, backward := slices.Sorted(slices.Values(b.Offsets)), 0
-	for i, offset := range sorted[sweepSlack:] {
+	for i, offset := range sorted[min(sweepSlack, len(sorted)):] {
 		if turn[offset] < turn[sorted[i]] {
 			backward++
 		}

@@ -51,6 +51,7 @@ type Boot struct {
 
 	mu     sync.Mutex
 	timer  bootTimer
+	sure   records.Boot  // the timer at the last lull that cannot have been the pause of a copy
 	stall  time.Duration // the longest for which the node was paused or down
 	attach time.Duration // how long its job waited for the disk
 
@@ -138,6 +139,7 @@ func (h *Host) start(ctx context.Context, b *Boot, image originapi.Image, guest 
 	} else {
 		b.goOn(b.folders.LoadBoot(record.Name, b.disk.Name))
 	}
+	b.sure = b.timer.Boot
 	if start := b.timer; start.Phase != records.Over {
 		ctx, cancel := context.WithCancel(ctx)
 		done := make(chan struct{})
@@ -194,8 +196,12 @@ func (b *Boot) Advance(detaching bool) records.Boot {
 		b.timer.Phase = records.Over // the guest had nothing left to read
 	}
 	due := detaching || b.timer.Phase != was.Phase || p.pieces >= profile.SweepPieces
-	if due && p.pieces > 0 && !was.Copy && b.guest.Boot().IsCopy(b.index) {
-		b.timer.Boot = records.Boot{Phase: records.Over, Took: was.Took, Pieces: was.Pieces, Copy: true}
+	if due && p.pieces > 0 && !was.Copy {
+		if order := b.guest.Boot(); order.IsCopy(b.index) {
+			b.timer.Boot = records.Boot{Phase: records.Over, Took: b.sure.Took, Pieces: b.sure.Pieces, Copy: true}
+		} else if b.timer.Took != was.Took && !order.MayStartCopy(b.index) {
+			b.sure = b.timer.Boot
+		}
 	}
 	return b.timer.Boot
 }
