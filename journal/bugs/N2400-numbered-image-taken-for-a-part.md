@@ -14,14 +14,15 @@ Any file that starts a container counted as a first part, even if the container 
 
 ## Fix
 
-`isWhole` reads the disk in the first file. If all of it is there, the second is no part of it.
+`isWhole` reads the disk in the first file. If all of it is there, the second is no part of it. A qcow2 overlay is read with zeros
+in place of its backing file, which is never opened.
 
-A first file that cannot be read alone still counts as a part: a kind such as 7z or LUKS, an overlay, or an image that is being written.
+A first file that cannot be read alone still counts as a part: a kind such as 7z or LUKS, a VMDK with a parent, or an image that is being written.
 That is open, and `test/known/n2400-*.sh` shows it.
 
 ## Test
 
-`TestAWholeImageBesideADiskIsNoFirstPart` tries ten kinds, whole and cut in half. It was seen to fail only on a first form of the fix, which could not open a VMDK with no extension.
+`TestAWholeImageBesideADiskIsNoFirstPart` tries eleven kinds, whole and cut in half. The overlay was seen to fail without its fix. The rest were seen to fail only on a first form of the fix, which could not open a VMDK with no extension.
 
 ## Cost
 

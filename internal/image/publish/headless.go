@@ -120,7 +120,7 @@ func mayGoOn(ctx context.Context, path string, size int64) bool {
 		return stated > float64(size)
 	}
 	k := identify(head, nil, -1)
-	return k != nil && k.matches != nil && !isWhole(ctx, Config{Path: path, Format: k.format})
+	return k != nil && k.matches != nil && !isWhole(ctx, Config{Path: path, Format: k.format, ownDataOnly: true})
 }
 
 // isWhole reports whether all of a disk can be read from one file. Names such as web01 and web02 are those of separate images as often as of parts.

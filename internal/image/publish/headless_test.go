@@ -78,6 +78,10 @@ func TestAWholeImageBesideADiskIsNoFirstPart(t *testing.T) {
 		qemu(t, "qemu-img", "convert", "-f", "raw", "-O", format, saveAs(t, "disk.raw", disk), path)
 		images = append(images, must.Get(os.ReadFile(path)))
 	}
+	overlay, base := filepath.Join(t.TempDir(), "overlay"), saveAs(t, "base.raw", make([]byte, len(disk)))
+	qemu(t, "qemu-img", "convert", "-f", "raw", "-O", "qcow2", "-B", base, "-F", "raw", saveAs(t, "disk.raw", disk), overlay)
+	must.Pass(t, os.Remove(base)) // A neighbour's backing file is never opened.
+	images = append(images, must.Get(os.ReadFile(overlay)))
 	beside := func(first, second []byte) Config {
 		path := saveAs(t, "web02", second)
 		must.Pass(t, os.WriteFile(filepath.Join(filepath.Dir(path), "web01"), first, 0o600))

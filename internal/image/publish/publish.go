@@ -40,6 +40,7 @@ type Config struct {
 	SHA512         *SHA512     // the same, if SHA256 is nil
 	Size           int64       // of the disk; 0 = unchecked
 	FollowBacking  bool        // read the files that an image names
+	ownDataOnly    bool        // take zeros for a qcow2 overlay's backing file, to learn whether its own file is whole
 	ForceRaw       bool        // publish a disk that starts or ends like an image, an archive or a packed file
 	AllowTruncated bool        // publish a disk that is shorter than its own tables say
 

@@ -192,7 +192,7 @@ func (in *input) openQcow2(ctx context.Context, l *layer) (disk, int64, error) {
 		return nil, 0, fmt.Errorf("cannot read %s as qcow2: %w", l.name, err)
 	case !in.growth.vouchedFor && q.repeatsItself():
 		return nil, 0, fmt.Errorf("%s maps the same bytes into its disk again and again, so it is damaged or a decompression bomb; run `qemu-img check`", l.name)
-	case q.backingName == "":
+	case q.backingName == "" || in.config.ownDataOnly:
 	case in.config.Base != "":
 		in.base, err = in.openBase(ctx, l, q.qcow2Header)
 		if err == nil {
