@@ -182,6 +182,11 @@ func (f *diskFlags) attach(e *env, line *kong.Context, a nodeapi.Attach) (disk n
 	if folder := barrier(disk.Socket, a.Owner); folder != "" {
 		e.log.Warn("the socket's owner may be unable to pass through a folder on the way to it: use chmod o+x", "folder", folder)
 	}
+	if a.File != "" {
+		if _, err := f.node().Release(e.ctx, nodeapi.Lease{VM: disk.VM}); errors.Is(err, nodeapi.UnknownCall) { // it names no lease
+			e.log.Warn("mmap, sendfile and splice on the file will wait until the node is upgraded, since this one would let them read old bytes")
+		}
+	}
 	return disk, nil
 }
 

@@ -14,7 +14,7 @@ The old node grants no lease, so nothing ever had those pages dropped.
 
 ## Fix
 
-Pages without a lease are dropped when the connection to the node ends.
+No page is filled without a lease. The first fix dropped such pages when the connection to the node ended, which left them old until then.
 
 ## Test
 
@@ -22,4 +22,4 @@ Pages without a lease are dropped when the connection to the node ends.
 
 ## Cost
 
-They are loaded again after each restart of a node of 0.5.0.
+[A mapping waits](X172-open-file-misses-write.md#under-a-node-of-050) until the node is upgraded.

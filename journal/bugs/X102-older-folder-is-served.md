@@ -23,6 +23,7 @@ The watermark lists the clients too, since a copy from before the guest connecte
 A node that has lost `/dev/shm` goes by the overlay's stamp, an empty file that is named for its own time of birth. No copy keeps that
 time. The name changes at each start and stop, so a restore in place must make the file anew too. Such a copy is refused while a marked
 guest or job lives. After that it serves only processes that start later, since it may lack a guest's marker.
+That fence at first let in a process whose start `/proc` hides, as `hidepid` does, and such a guest read old bytes. It is now refused too.
 
 ## Test
 
@@ -34,6 +35,7 @@ For each VM, a page of shared memory, which now stays after a clean stop, and an
 Each connection writes to the page as it comes and goes, and each batch of writes makes one atomic store.
 
 A node that has lost `/dev/shm` keeps even a whole copy from live guests, since nothing tells it from an older one.
+Under `hidepid` it also keeps that copy from other users' new guests, until it can see them or the host restarts.
 
 ## Tried or weighed, and dropped
 
@@ -42,6 +44,7 @@ A node that has lost `/dev/shm` keeps even a whole copy from live guests, since 
 | A second receipt outside the folder | It takes [a system call on every write](N806-clean-remount-refuses-whole-disk.md) |
 | A copy of the watermark at the top of the data folder (built) | The same, and it goes back with the whole folder |
 | A fence for every disk that has gone back, and no list of clients (built) | X133's script hung, probably because the fence kept a file's new server out for ever |
+| Ordering a hidden process by the inode of its pidfd | It needs Linux 6.9, and a second kind of fence in two formats |
 | The stamp's inode number or handle | Some file systems change them at each mounting, which would refuse sound disks |
 | The stamp's time of change | So does the `chown -R` or new label with which a container may start |
 

@@ -38,15 +38,41 @@ load its pages again.
 ## While the server or the node is away
 
 Only the server can have pages dropped, so while it does not run, the write waits. A lease is now a file in the VM's folder, which the node's next
-run loads. It ends only with a release, which any server of that mount sends after a drop has succeeded, or once the server, the holder and all who had the file open
-are dead. After 5 s the node logs those processes.
+run loads. It ends only with a release, which any server of that mount sends after a drop has succeeded, or once the kernel has let go of the file
+system. After 5 s the node logs the wait.
 
 The cost is availability: a stopped server stops the socket's writer, if a program has mapped the file. Each lease also costs a small file without a sync, and
 one more call. On a host that has no room for that file, a mapping's read waits.
 
-Two limits remain. A node of 0.5.0 knows no leases, so pages from its time are dropped only when the server has reached its successor.
-And if a file has [lost both its processes](X133-file-server-killed.md), the node cannot wait for a child that has outlived the opener, or for an opener in another PID namespace.
+## A file that has lost both its processes
+
+Its pages stay in every mapping, and nothing can drop them. A lease first listed the file's openers, and ended with the last of them. That missed a
+child that had outlived the opener, and any opener in another PID namespace. A lease now names the mount's device, whose folder in
+`/sys/devices/virtual/bdi` lasts until the file is unmounted and closed everywhere. The folder's inode tells it from a later device with that number.
+
+So if both processes are killed while the file is mapped, a write through the socket waits until the dead file is also unmounted, as by
+`attach --resume --file`. A node that cannot see `/sys` waits until it can. Each attach with a file makes one more call.
+
+| Weighed and dropped | Why not |
+|---|---|
+| Looking for the device in `/proc/*/maps` | The node may not read other users', and a fork can slip past the search |
+| `ustat` on the device | arm64 lacks it, and containers forbid it |
+| The openers, where `/sys` is hidden | It keeps the old mechanism only to keep its wrong reads |
+
+## Under a node of 0.5.0
+
+That node knows no leases. The server used to fill pages all the same, and [drop them at the upgrade](N2251-mapping-stays-old-after-upgrade.md), which left
+them old until then and for a moment after. Now it fills none, so `mmap`, `sendfile` and `splice` wait for the upgrade as for a node that is down, and
+fail after 10 minutes. Later opens of the file wait behind them. The attach warns of this. Plain reads and writes work as before.
+Making the server the disk's writer meanwhile would keep pages true too, but an onlooker's mapping would then bar the guest.
+
+## Still open
+
+A file that 0.5.0 has mounted keeps its old server, and with it the whole bug. That process holds the only descriptor of the FUSE connection, so
+no new one can take over. The node could only refuse every write through the socket while such a file is open, which would stop guests at the upgrade.
+`test/known/x172-*.sh` shows it.
 
 ## Test
 
-The four `test/known/fixed/x172-*.sh`, which fail without the fixes, `TestEveryWayToSyncReachesTheNode` and `TestAChangeWaitsForOthersLeasesAlsoAfterARestart`.
+The five `test/known/fixed/x172-*.sh` and `n2251-*.sh`, which fail without the fixes, `TestEveryWayToSyncReachesTheNode`,
+`TestAChangeWaitsForOthersLeasesAlsoAfterARestart` and `TestALeaseBindsUntilItsFileSystemIsKnownToHaveGone`.

@@ -69,7 +69,7 @@ func playNode(t *testing.T, fatal ...request) (socket string, ofClient, ofPipeli
 }
 
 func relayOn(t *testing.T, f File, device int) *relay {
-	return must.Get(newRelay(t.Context(), mounted{f, os.NewFile(uintptr(device), "device"), must.Get(newTable()), must.Get(newTable())}, nil, nil))
+	return must.Get(newRelay(t.Context(), mounted{f, os.NewFile(uintptr(device), "device"), must.Get(newTable()), must.Get(newTable()), ""}, nil, nil))
 }
 
 func TestARequestOutlivesThePipeline(t *testing.T) {

@@ -202,14 +202,8 @@ func (all *handles) mayWrite() bool {
 	return slices.ContainsFunc(all.rows, func(h handle) bool { return h.Access != syscall.O_RDONLY || h.holds() })
 }
 
-// openers lists who has the file open.
-func (all *handles) openers() (users []user) {
+func (all *handles) anyOpen() bool {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	for _, h := range all.rows {
-		if h.ID != 0 && !slices.Contains(users, h.Opener) {
-			users = append(users, h.Opener)
-		}
-	}
-	return users
+	return slices.ContainsFunc(all.rows, func(h handle) bool { return h.ID != 0 })
 }

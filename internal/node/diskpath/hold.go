@@ -21,13 +21,17 @@ type mounted struct {
 	device  *os.File // of /dev/fuse; the mount works for as long as any process has it open
 	handles *os.File
 	access  *os.File // in memory: the file's mode and owner, once they have been changed
+	number  string   // the mount's device, as MAJOR:MINOR; "" if unknown
 }
+
+// numberVariable gives a server the number of its nth file, whose path may by then have another mount.
+func numberVariable(n int) string { return fmt.Sprint("DEVICE_", n) }
 
 // inherited returns a server's nth file.
 func inherited(f File, n int) mounted {
 	first := uintptr(3 + 3*n)
 	syscall.CloseOnExec(int(first)) // see pages.drop
-	return mounted{f, os.NewFile(first, "/dev/fuse"), os.NewFile(first+1, "handles"), os.NewFile(first+2, "access")}
+	return mounted{f, os.NewFile(first, "/dev/fuse"), os.NewFile(first+1, "handles"), os.NewFile(first+2, "access"), os.Getenv(numberVariable(n))}
 }
 
 // Go's runtime exits with crashed. Two crashes within crashesApart may come of one request, which would end every successor too.
@@ -50,6 +54,9 @@ func Hold(ctx context.Context, files []File, server func() *exec.Cmd, ready func
 	for {
 		cmd := server()
 		cmd.ExtraFiles = descriptors
+		for n, m := range all {
+			cmd.Env = append(cmd.Environ(), numberVariable(n)+"="+m.number)
+		}
 		if err := cmd.Start(); err != nil {
 			return err
 		}
@@ -99,7 +106,7 @@ func (f File) mount() (mounted, error) {
 	if err != nil {
 		return mounted{}, errors.Join(fmt.Errorf("mounting %s: %w", f.Path, err), vacate(f.Path, f.Socket))
 	}
-	return mounted{f, os.NewFile(uintptr(device), "/dev/fuse"), table, access}, nil
+	return mounted{f, os.NewFile(uintptr(device), "/dev/fuse"), table, access, deviceAt(f.Path)}, nil
 }
 
 func newTable() (*os.File, error) {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"os"
 	"os/exec"
-	"slices"
 	"sync"
 	"syscall"
 
@@ -13,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"swarmboot/internal/node/nodeapi"
-	"swarmboot/internal/platform/process"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -22,6 +20,7 @@ import (
 type pages struct {
 	socket  string
 	mount   uint64
+	device  string
 	handles *handles
 	lease   func(nodeapi.Lease) (recalled <-chan struct{}, hangUp func(), _ error)
 	due     chan struct{} // asks settle for a round
@@ -29,7 +28,6 @@ type pages struct {
 	mu     sync.Mutex
 	number int64  // of the last lease
 	hangUp func() // on the lease under which pages are filled, or nil
-	named  []user // the openers in that lease
 }
 
 // fillsPage tells a read for the cache from a program's own, which names its owner.
@@ -43,32 +41,24 @@ func (p *pages) next() nodeapi.Lease {
 	var now unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // every kernel has this clock
 	p.number = max(p.number+1, now.Nano())
-	return nodeapi.Lease{Socket: p.socket, Mount: p.mount, Number: p.number}
+	return nodeapi.Lease{Socket: p.socket, Mount: p.mount, Device: p.device, Number: p.number}
 }
 
 // cover comes before each read for the cache.
 func (p *pages) cover() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	openers := p.handles.openers()
-	if p.hangUp != nil && !slices.ContainsFunc(openers, func(u user) bool { return !slices.Contains(p.named, u) }) {
+	if p.hangUp != nil {
 		return nil
 	}
-	lease := p.next()
-	for _, u := range openers {
-		if id := process.Of(int(u.PID)); u != kernel && id.Start == u.Start {
-			lease.Openers = append(lease.Openers, id)
-		}
-	}
-	recalled, hangUp, err := p.lease(lease)
+	recalled, hangUp, err := p.lease(p.next())
 	if err != nil {
 		hangUp()
 		p.giveUp() // the node may have granted it all the same
 		return err
 	}
-	p.retire()
 	retired := make(chan struct{})
-	p.hangUp, p.named = func() { close(retired); hangUp() }, openers
+	p.hangUp = func() { close(retired); hangUp() }
 	go func() {
 		select {
 		case <-recalled:
@@ -104,7 +94,7 @@ func (p *pages) giveUpIfClosed() {
 }
 
 // isClosed reports whether the pages need no drop, since the next open does that.
-func (p *pages) isClosed() bool { return len(p.handles.openers()) == 0 }
+func (p *pages) isClosed() bool { return !p.handles.anyOpen() }
 
 // settle does what giveUp asks for, and repeats it until it succeeds.
 // A read that a retired lease has covered has its page locked, so the kernel waits for it and drops it too.

@@ -130,6 +130,15 @@ func mountedAt(path string) (string, error) {
 	return "", err
 }
 
+// deviceAt returns the device of the file that is mounted at a path, or "". It needs no server.
+func deviceAt(path string) string {
+	all, _ := mounts() // without its number, a file's leases last until they are released
+	if i := slices.IndexFunc(all, func(mount *mountinfo.Info) bool { return mount.Mountpoint == path }); i >= 0 {
+		return fmt.Sprint(all[i].Major, ":", all[i].Minor)
+	}
+	return ""
+}
+
 // isGone holds only on evidence. A node leaves its sockets' files while it is down.
 func isGone(socket string) bool {
 	_, err := os.Lstat(socket)

@@ -63,12 +63,11 @@ func newRelay(ctx context.Context, m mounted, node Node, giveUp func()) (*relay,
 		return nil, err
 	}
 	root.turns.resign = func() error { return node.Resign(ctx, m.Socket) }
-	root.pages.mount = table.Ino
+	root.pages.mount, root.pages.device = table.Ino, m.number
 	root.pages.lease = func(l nodeapi.Lease) (<-chan struct{}, func(), error) {
 		ctx, hangUp := context.WithCancel(ctx)
-		_, redialled := r.node.current()
 		recalled, err := node.Lease(ctx, l)
-		return cmp.Or(recalled, redialled), hangUp, err // the next node may grant leases, and would know nothing of these pages
+		return recalled, hangUp, err
 	}
 	go root.pages.settle(ctx, node)
 	root.inheritAttributes(m.access)

@@ -49,8 +49,9 @@ func (t *Table) Resign(ctx context.Context, r nodeapi.Resign) (none struct{}, _ 
 
 // recalling returns what a change to a disk waits for.
 func (t *Table) recalling(name, socket string) func(context.Context, device.Pass) error {
-	late := func(keepers []int) {
-		t.log.Warn("a write waits until the disk's file has dropped its cached pages, or these processes have ended", "vm", name, "pids", keepers)
+	late := func(l nodeapi.Lease) {
+		t.log.Warn("a write waits until the disk's file has dropped its cached pages; if it has stopped working, unmount it and end its programs",
+			"vm", name, "device", l.Device)
 	}
 	return func(ctx context.Context, by device.Pass) error {
 		return t.leases.Recall(ctx, t.dir.Files, socket, by.(notingPass).pid, late)

@@ -85,8 +85,12 @@ func (c *continuity) ageUnknown() bool { return c.stamp.Copied && c.watermark.Fo
 
 // checkFence refuses a process that may have used the folder of which this is a copy. A kept disk has other sockets.
 func (c *continuity) checkFence(record records.VM, id process.ID) error {
-	if c.stamp.Fence == (process.Moment{}) || record.Kept || id.Start == 0 || id.StartedAfter(c.stamp.Fence) {
+	if c.stamp.Fence == (process.Moment{}) || record.Kept || id.StartedAfter(c.stamp.Fence) {
 		return nil
+	}
+	if id.Start == 0 {
+		return fmt.Errorf("the disk's folder is a copy, and /proc hides whether process %d ran before that was first served: "+
+			"let the node see that process, or restart the host", id.PID)
 	}
 	return fmt.Errorf("the disk's folder is a copy, and process %d ran before that was first served, so it may count on writes that the copy lacks", id.PID)
 }

@@ -1,6 +1,6 @@
 // Package leases lists the mounted files whose kernel may have cached pages of a disk, so that a change can wait until those are gone.
 //
-// No time ends a lease, nor does a restart of the node or of the file's server. It lasts until it is released, or all its keepers are dead.
+// No time ends a lease, nor does a restart of the node or of the file's server. It lasts until it is released, or the kernel lets go of the file.
 package leases
 
 import (
@@ -39,21 +39,13 @@ type lease struct {
 	nodeapi.Lease
 	Server process.ID `json:"server"`
 	Holder process.ID `json:"holder"` // it leads the session of all the file's servers
+	// Superblock is as superblockOf gave it at the grant.
+	Superblock uint64 `json:"superblock"`
 
 	path     string
 	recall   func() // can be repeated
 	recalled chan struct{}
 	ended    chan struct{}
-}
-
-// keepers lists the PIDs of the living processes that serve the file, or had it open.
-func (l *lease) keepers() (living []int) {
-	for _, id := range append([]process.ID{l.Server, l.Holder}, l.Openers...) {
-		if id.Alive() {
-			living = append(living, id.PID)
-		}
-	}
-	return living
 }
 
 // isServedBy reports whether a process serves the lease's file. The kernel keeps the pages true to that one's writes.
@@ -111,7 +103,7 @@ func (s *Set) Load(disk vfs.FS, folder string) error {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		if json.Unmarshal(text, l) == nil && len(l.keepers()) > 0 { // only a crash of the host cuts it short
+		if json.Unmarshal(text, l) == nil && l.binds() { // only a crash of the host cuts it short
 			l = s.add(l)
 			if _, err := disk.Stat(l.path); !errors.Is(err, fs.ErrNotExist) { // or it has just been released
 				continue
@@ -129,13 +121,12 @@ func (s *Set) Grant(disk vfs.FS, folder string, asked nodeapi.Lease, server proc
 		return nil, err
 	}
 	for _, l := range s.list() {
-		if len(l.keepers()) == 0 {
+		if !l.binds() {
 			_ = s.end(disk, l) // a leftover binds nobody
 		}
 	}
-	asked.Openers = slices.DeleteFunc(asked.Openers, process.ID.OutOfSight) // their end would go unnoticed
 	name := fmt.Sprint(filePrefix, asked.Mount, "-", asked.Number, fileSuffix)
-	l := &lease{Lease: asked, Server: server, Holder: process.Of(session), path: filepath.Join(folder, name)}
+	l := &lease{Lease: asked, Server: server, Holder: process.Of(session), Superblock: superblockOf(asked.Device), path: filepath.Join(folder, name)}
 	text, _ := json.Marshal(l) // it is plain data
 	if err := vfs.ReplaceFile(vfs.WithoutSyncs(disk), l.path, text, 0o600); err != nil {
 		return nil, err
@@ -158,8 +149,8 @@ func (s *Set) Release(disk vfs.FS, last nodeapi.Lease) (err error) {
 }
 
 // Recall waits for the end of a disk's leases, but for the writer's own, and fails only if ctx ends.
-// The change must be readable by then, so that a later lease has it. late hears which processes hold it up.
-func (s *Set) Recall(ctx context.Context, disk vfs.FS, socket string, writer int, late func(keepers []int)) error {
+// The change must be readable by then, so that a later lease has it. late hears of a lease that holds it up.
+func (s *Set) Recall(ctx context.Context, disk vfs.FS, socket string, writer int, late func(nodeapi.Lease)) error {
 	var due []*lease
 	for _, l := range s.list() {
 		if l.Socket == socket && !l.isServedBy(writer) {
@@ -176,10 +167,10 @@ func (s *Set) Recall(ctx context.Context, disk vfs.FS, socket string, writer int
 	return nil
 }
 
-func (l *lease) await(ctx context.Context, late func(keepers []int)) error {
-	for waited := time.Duration(0); len(l.keepers()) > 0; waited += lookEvery {
+func (l *lease) await(ctx context.Context, late func(nodeapi.Lease)) error {
+	for waited := time.Duration(0); l.binds(); waited += lookEvery {
 		if waited == lateAfter {
-			late(l.keepers())
+			late(l.Lease)
 		}
 		select {
 		case <-l.ended:

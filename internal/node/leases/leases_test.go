@@ -22,7 +22,7 @@ func TestAChangeWaitsForOthersLeasesAlsoAfterARestart(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), forEver)
 			defer cancel()
 			began := time.Now()
-			err := all.Recall(ctx, disk, socket, writer, func([]int) {})
+			err := all.Recall(ctx, disk, socket, writer, func(nodeapi.Lease) {})
 			if took := time.Since(began); took != want || (err != nil) != (want == forEver) {
 				t.Errorf("the change waited for %v, want %v: %v", took, want, err)
 			}

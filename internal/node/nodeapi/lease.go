@@ -3,8 +3,6 @@ package nodeapi
 import (
 	"context"
 	"net/http"
-
-	"swarmboot/internal/platform/process"
 )
 
 // Lease asks for the right to keep a disk's bytes, as a file's server does when the kernel caches pages. The node recalls it when
@@ -15,8 +13,8 @@ type Lease struct {
 	// Mount is the same for all servers of one mounted file, and Number rises with each of their leases.
 	Mount  uint64 `json:"mount"`
 	Number int64  `json:"number"`
-	// Openers have the file open, and so keep its pages even if it loses its server for good.
-	Openers []process.ID `json:"openers,omitempty"`
+	// Device is the mount's, as MAJOR:MINOR. Its pages stay even if it loses its server for good.
+	Device string `json:"device"`
 }
 
 // serveLease grants a lease with the reply's header, and recalls it with the first byte after that.

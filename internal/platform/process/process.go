@@ -56,6 +56,9 @@ var bootIsCovered = sync.OnceValue(func() bool {
 // mayBeOneBoot is false only on evidence that the host has restarted.
 func mayBeOneBoot(a, b string) bool { return agree(a, b) || bootIsCovered() }
 
+// MayBeOfThisBoot is false only on evidence that the host has restarted since the process was identified.
+func (id ID) MayBeOfThisBoot() bool { return mayBeOneBoot(id.Boot, Boot()) }
+
 // HostRestartedSince reports whether the kernel is younger than a time.
 func HostRestartedSince(t time.Time) bool {
 	var uptime unix.Timespec
@@ -116,7 +119,7 @@ func agree[T comparable](a, b T) bool {
 
 // Alive reports whether the process still runs. In doubt, it does.
 func (id ID) Alive() bool {
-	if id.PID <= 0 || !mayBeOneBoot(id.Boot, Boot()) {
+	if id.PID <= 0 || !id.MayBeOfThisBoot() {
 		return false
 	}
 	if id.OutOfSight() {

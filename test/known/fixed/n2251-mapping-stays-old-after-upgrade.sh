@@ -1,6 +1,6 @@
 #!/bin/bash
-# N2251, promise 1: a --file was mapped under a node of 0.5.0. After that node's upgrade, the mapping still misses writes through the socket.
-# Cause: that node grants no lease, so the new one had none to recall. CONTROL=1 starts with the new node.
+# N2251 and X172, promise 1: a --file was mapped under a node of 0.5.0. It missed writes through the socket, also after that node's upgrade.
+# Cause: that node grants no lease, so nobody had one to recall. CONTROL=1 starts with the new node.
 [ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net --mount bash "$0" "$@"
 { ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
 PORT=7400
@@ -9,13 +9,19 @@ PORT=7400
 release 88dce62a; [ "$CONTROL" = 0 ] || OLD=$SB
 farm $A; origin A; pub rc1; BIN=$OLD node 1
 . "$SRC/test/known/file.bash"
-python3 -c '
-import mmap, os, time
-pages = mmap.mmap(os.open("fs.raw", os.O_RDONLY), 0, prot=mmap.PROT_READ); pages[:]; open("mapped", "w")
-while pages[:4096] != b"\7" * 4096: time.sleep(.05)
-open("seen", "w")' &
-await 30 test -e mapped || broken "the reader"
+coproc READER { exec python3 -uc '
+import mmap, os, sys
+pages = mmap.mmap(os.open("fs.raw", os.O_RDONLY), 4096, prot=mmap.PROT_READ); print("mapped")
+for _ in sys.stdin: print(pages[0])'; }
+write() { qemu-io -f raw -c "write -q -f -P $1 0 4k" "$URI" || broken "write $1"; }
+ask() { echo >&"${READER[1]}"; }
+hear() { read -rt "$1" got <&"${READER[0]}"; }
+sees() { ask; hear 60; [ "$got" = "$1" ] || wrong "the mapping has '$got' after write $1"; }
+hear 60 || broken "the reader"
+write 1; qemu-io -r -f raw -c 'read -q -P 1 0 4k' fs.raw || wrong "a plain read fails under the old node"
+ask
+if hear 2; then write 2; sees 2; ask; fi # the read may instead wait for the upgrade
 stop 1; node 1
-qemu-io -f raw -c 'write -q -f -P 7 0 4k' "$URI" || broken "the write"
-await 20 test -e seen || wrong "the mapping has the bytes from before a flushed write"
-right "the mapping has the write"
+hear 60 || wrong "the mapping is not served after the upgrade"
+write 3; sees 3
+right "the mapping has every write"

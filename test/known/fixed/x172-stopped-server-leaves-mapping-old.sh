@@ -1,6 +1,6 @@
 #!/bin/bash
 # X172, promise 1: while a file's server was stopped, a mapping missed a write through the socket that had returned.
-# The write must wait, also over a restart of the node. If the file has lost both its processes, it waits for the mapping's program.
+# The write must wait, also over a restart of the node. If the file has lost both its processes, it waits until that is closed and unmounted.
 [ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net --mount bash "$0" "$@"
 { ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
 PORT=7400
@@ -26,5 +26,5 @@ kill -STOP "$(server)"; write 2; waits "the server is stopped"
 SIG=KILL stop 1; wait "$writer"; node 1; write 3; waits "the node has restarted"
 kill -CONT "$(server)"; ends; sees 3
 old=$(server); kill -9 $(($(ps -o ppid= -p "$old"))) "$old"; write 4; waits "the file has no server"
-kill "$reader"; ends
+kill "$reader"; umount -l fs.raw; ends
 right "no write has returned before the mapping had it"
