@@ -112,14 +112,16 @@ func (w *watch) refuseLoopWriters() error {
 
 // mayHave reports whether a loop device may have a file. Only those who can open the device learn the file's inode.
 func mayHave(device string, file fs.FileInfo) bool {
-	if node, err := openNode(device); err == nil {
+	node, err := openNode(device)
+	if err == nil {
 		defer node.Close()
-		if status, err := unix.IoctlLoopGetStatus64(int(node.Fd())); err == nil {
+		var status *unix.LoopInfo64
+		if status, err = unix.IoctlLoopGetStatus64(int(node.Fd())); err == nil {
 			stat := file.Sys().(*syscall.Stat_t)
 			return status.Device == stat.Dev && status.Inode == stat.Ino
 		}
 	}
-	return spans(device, file.Size())
+	return !errors.Is(err, unix.ENXIO) && spans(device, file.Size()) // One that is being detached still has its size, but takes no writes.
 }
 
 // spans reports whether a loop device has the size that a file of some length would give it.
@@ -167,17 +169,15 @@ func flushNode(device string) bool {
 
 // openNode opens the device with a folder under /sys. A container's node of that name may be another device.
 func openNode(device string) (*os.File, error) {
-	node, err := os.OpenFile(filepath.Join("/dev", filepath.Base(device)), os.O_RDONLY|unix.O_NONBLOCK, 0)
+	path := filepath.Join("/dev", filepath.Base(device))
+	info, err := os.Stat(path)
 	if err != nil {
 		return nil, err
 	}
-	if info, err := node.Stat(); err == nil {
-		if actual, _ := deviceFolder(info); filepath.Base(actual) == filepath.Base(device) {
-			return node, nil
-		}
+	if actual, _ := deviceFolder(info); filepath.Base(actual) != filepath.Base(device) {
+		return nil, fs.ErrNotExist
 	}
-	node.Close()
-	return nil, fs.ErrNotExist
+	return os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0)
 }
 
 func flush(file *os.File) error {
