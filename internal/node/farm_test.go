@@ -110,7 +110,6 @@ func (h *host) remove(folder string) {
 }
 
 func (h *host) start() {
-	awaitForks()
 	h.node = must.Get(Start(h.config))
 	h.config.Listen = h.node.self.Addr
 }

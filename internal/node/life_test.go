@@ -10,7 +10,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"slices"
 	"strings"
 	"sync"
@@ -20,7 +19,6 @@ import (
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/slots"
-	"swarmboot/internal/platform/process"
 	"swarmboot/test/must"
 )
 
@@ -28,37 +26,6 @@ var (
 	lifeSeed  = flag.Uint64("life-seed", 1, "the first seed of TestADisksLifeFollowsTheModel")
 	lifeSeeds = flag.Uint64("life-seeds", 4, "how many seeds it tries")
 )
-
-// job is a process in whose name a test calls a node.
-type job struct {
-	process.ID
-	uid int
-	end func()
-}
-
-// forking is held while a child has copies of this process's descriptors, which keep a stopped node's lock and port.
-var forking sync.RWMutex
-
-func awaitForks() {
-	forking.Lock()
-	defer forking.Unlock()
-}
-
-func newJob(t *testing.T) job {
-	child := exec.Command("sh", "-c", "echo; exec sleep 1000")
-	output := must.Get(child.StdoutPipe())
-	forking.RLock()
-	defer forking.RUnlock()
-	must.Do(child.Start())
-	must.Get(output.Read([]byte{0}))
-	end := sync.OnceFunc(func() { _, _ = child.Process.Kill(), child.Wait() })
-	t.Cleanup(end)
-	return job{ID: process.Of(child.Process.Pid), end: end}
-}
-
-func (j job) context() context.Context {
-	return nodeapi.WithCaller(context.Background(), nodeapi.Caller{Process: j.ID, UID: j.uid})
-}
 
 // move is something done both to a node and to its model. Either may refuse it with a code.
 type move struct {
