@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/swarm/cache"
+	"swarmboot/test/loopback"
 	"swarmboot/test/must"
 )
 
@@ -94,7 +96,7 @@ func TestSlowNameServersDoNotChooseTheAddress(t *testing.T) {
 func TestTheRosterIsLearnedLateAndRemembered(t *testing.T) {
 	f := newFarm(t)
 	f.stopOrigin()
-	f.addr = "127.0.0.1:0" // the only loopback address with a name
+	f.addr = fmt.Sprint("127.0.0.1:", loopback.Reserve(t)) // the only loopback address with a name
 	f.startOrigin()
 	f.stopOrigin()
 	byName := func(c *Config) { c.Origins = []string{strings.Replace(f.addr, "127.0.0.1", "localhost", 1)} }

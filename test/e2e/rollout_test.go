@@ -21,6 +21,7 @@ import (
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/swarm/link"
 	"swarmboot/internal/swarm/wire"
+	"swarmboot/test/loopback"
 	"swarmboot/test/must"
 )
 
@@ -35,10 +36,7 @@ func (o operator) background(argv ...string) {
 func TestOneConfigFileServesEveryHost(t *testing.T) {
 	t.Parallel()
 	o := newOperator(t, 1)
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	must.Pass(t, err)
-	port := free.Addr().(*net.TCPAddr).Port
-	must.Pass(t, free.Close())
+	port := loopback.Reserve(t)
 	o.write("farm.toml", fmt.Appendf(nil, `origins = ["localhost:%d"]
 key = "farm.key"
 monitor = "off"

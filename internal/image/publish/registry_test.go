@@ -29,6 +29,7 @@ import (
 	"oras.land/oras-go/v2/registry/remote/auth"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/test/loopback"
 	"swarmboot/test/must"
 	"swarmboot/test/slow"
 )
@@ -48,9 +49,7 @@ type testRegistry struct {
 
 func startRegistry(t *testing.T) *testRegistry {
 	need(t, "docker-registry")
-	free := must.Get(net.Listen("tcp", "127.0.0.1:0"))
-	r := &testRegistry{t: t, host: free.Addr().String(), storage: t.TempDir()}
-	free.Close()
+	r := &testRegistry{t: t, host: fmt.Sprint("127.0.0.1:", loopback.Reserve(t)), storage: t.TempDir()}
 	server := exec.Command("docker-registry", "serve", saveAs(t, "config.yml", fmt.Appendf(nil,
 		"{version: 0.1, http: {addr: %q}, storage: {filesystem: {rootdirectory: %q}}, auth: {htpasswd: {realm: test, path: %q}}}",
 		r.host, r.storage, saveAs(t, "htpasswd", []byte(htpasswd)))))
