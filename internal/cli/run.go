@@ -98,7 +98,13 @@ func (c *runCommand) Run(e *env, line *kong.Context) error {
 	}
 	trouble := newTroubleLog(e, disk.VM)
 	code, left, err := c.runJob(e, disk, file, trouble)
-	if err != nil {
+	if errors.Is(err, errNoVerdict) {
+		e.stderr.fail(err)
+		code = exitRetry
+		if commits[nodeapi.JobFailed] != nil { // the retry needs that name
+			commits[nodeapi.JobFailed] = nil
+		}
+	} else if err != nil {
 		c.end(e, disk, nodeapi.JobNotStarted, commits, trouble)
 		return err
 	}
@@ -217,7 +223,9 @@ func (c *runCommand) end(e *env, disk nodeapi.Disk, outcome nodeapi.Outcome, com
 	return end
 }
 
-// runJob returns once the command and all that it started have ended.
+var errNoVerdict = errors.New("the command exited with 0, but only the node can tell whether it has left a guest outside its container")
+
+// runJob returns once the command and all that it started have ended. Any error but errNoVerdict means that it did not start.
 func (c *runCommand) runJob(e *env, disk nodeapi.Disk, file diskPath, trouble *troubleLog) (code int, left []leftover, err error) {
 	if err := c.checkDiskNames(disk.Names()); err != nil {
 		return 0, nil, err
@@ -259,8 +267,7 @@ func (c *runCommand) runJob(e *env, disk nodeapi.Disk, file diskPath, trouble *t
 		},
 	})
 	if unheard != nil && code == 0 && len(left) == 0 {
-		e.stderr.fail(fmt.Errorf("the command exited with 0, but only the node can tell whether it has left a guest outside its container: %w", unheard))
-		code = exitRetry
+		return 0, nil, fmt.Errorf("%w: %w", errNoVerdict, unheard)
 	}
 	// A server that ended before the node was back would count as a guest that had lost its disk. The job has its verdict by now, so a cancel stops only the commit.
 	if file != "" && c.Commit != "" && err == nil && code == 0 {
