@@ -57,6 +57,9 @@ func (u *diskUsers) await(ctx context.Context, descendants func() []process.ID) 
 		if !u.look(ctx) {
 			return nil
 		}
+		if u.disk.Doomed != 0 {
+			return []leftover{{PID: u.disk.Doomed}}
+		}
 		if !u.used() {
 			remaining = append(remaining, u.startedElsewhere()...)
 		}

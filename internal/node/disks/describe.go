@@ -85,7 +85,7 @@ func (t *Table) describe(v *vm) nodeapi.Disk {
 	}
 	disk.Trouble = v.trouble(disk.Activity)
 	if r.Job != nil {
-		disk.Job = r.Job.Process.PID
+		disk.Job, disk.Doomed = r.Job.Process.PID, v.doomed.of(r.Job)
 	}
 	for _, client := range disk.Processes {
 		disk.Clients += max(client.Connections, 1)

@@ -35,6 +35,7 @@ type vm struct {
 	unsaved bool           // the record is newer than its file
 	ledger  *ledger.Ledger // the same for as long as the disk lasts
 	clients *clients.Set
+	doomed  *doomedGuest
 	outcome originapi.Outcome // set only on the copy that is about to be withdrawn
 	cutOff  time.Time         // when its guest lost the node; set only on the copy that is about to be served
 	refused error             // if set, the fields below are nil
@@ -118,7 +119,7 @@ func (t *Table) unserved(record records.VM, listeners sockets) *vm {
 		past = clients.MaybeUnnoted
 	}
 	known := clients.Load(files, t.folders.Clients(record.Name), past, t.v1Namespace(), t.log.With("vm", record.Name))
-	v := &vm{record: record, sockets: listeners, clients: known}
+	v := &vm{record: record, sockets: listeners, clients: known, doomed: new(doomedGuest)}
 	if last != nil {
 		v.ledger = last.ledger
 	} else {
@@ -215,7 +216,7 @@ func (t *Table) serve(v *vm, b *boot.Boot) (*vm, error) {
 		}))
 	}
 	server := v.sockets.serve(devices)
-	return &vm{record: record, ledger: v.ledger, clients: v.clients, sockets: v.sockets, boot: b, disk: disk, continuity: continuity, server: server}, nil
+	return &vm{record: record, ledger: v.ledger, clients: v.clients, doomed: v.doomed, sockets: v.sockets, boot: b, disk: disk, continuity: continuity, server: server}, nil
 }
 
 // stranger marks the refusal of a user who has no right to the disk, which is no trouble of its guest's.
@@ -257,6 +258,7 @@ func (t *Table) admit(ctx context.Context, v *vm, c *continuity, slot int, peer 
 		return nil, err
 	}
 	t.noteGuests(v, c)
+	v.doomed.check(caller.Process, cmp.Or(t.vmNamed(v.record.Name), v).record.Job)
 	return t.noting(pass, v, c, peer, caller.Process, away), nil
 }
 

@@ -61,6 +61,11 @@ func WithReconnection(ctx context.Context, command []string, sockets ...string) 
 	return command, nil
 }
 
+// Daemonizes reports whether a command is a QEMU that exits as soon as a copy of it has started the guest.
+func Daemonizes(command []string) bool {
+	return qemuName().MatchString(filepath.Base(command[0])) && (slices.Contains(command, "-daemonize") || slices.Contains(command, "--daemonize"))
+}
+
 // versionOf returns a QEMU's major and minor number.
 func versionOf(ctx context.Context, qemu string) ([]int, error) {
 	ctx, cancel := context.WithTimeout(ctx, versionTimeout)

@@ -177,6 +177,8 @@ type Disk struct {
 	Expires      time.Time        `json:"expires,omitzero"`         // unless it is used before then
 	// Guests has the PIDs of the Processes that count as the job's, whoever started them. A job in a container cannot tell.
 	Guests []int `json:"guests,omitempty"`
+	// Doomed is the PID of a guest of the job that its own container kills as soon as it has started. It stays when that has gone.
+	Doomed int `json:"doomed,omitempty"`
 	// InDoubt says that it may have a client that Processes lacks, so that only a forced detach deletes it.
 	InDoubt bool `json:"in_doubt,omitempty"`
 	// Refused says why the disk is not served. It then has no URI.

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/prometheus/procfs"
+
+	"swarmboot/internal/platform/lazy"
 )
 
 // The kernel's flags PF_EXITING and PF_FORKNOEXEC.
@@ -42,6 +44,33 @@ func (id ID) Dying() bool {
 func (id ID) Forked() bool {
 	stat, _ := statOf(id.PID)
 	return stat.Flags&forkedWithoutExec != 0
+}
+
+// ForkedFromInit reports whether the process is a copy of the first process of its PID namespace, whose exit will kill it.
+// A daemon forks twice, so a parent that is exiting may stand between the two.
+func (id ID) ForkedFromInit() bool {
+	for p := id; p.Forked(); {
+		stat, _ := statOf(p.PID)
+		p = Of(stat.PPID)
+		if parent, err := procfs.NewProc(p.PID); err == nil {
+			if status, _ := parent.NewStatus(); len(status.NSpids) > 1 && status.NSpids[len(status.NSpids)-1] == 1 {
+				return slices.Equal(p.Arguments(), id.Arguments())
+			}
+		}
+	}
+	return false
+}
+
+// sleepingThread matches the status of a process whose only thread sleeps with no signal pending. Its group is how often it has slept.
+var sleepingThread = lazy.Regexp(`(?ms)^State:\s+S.*^Threads:\s+1$.*^ShdPnd:\s+0+$.*^voluntary_ctxt_switches:\s+([1-9]\d*)$`)
+
+// currentSleep names the sleep that a process with one thread is in, or is "". To handle a signal, it must wake from that.
+func currentSleep(pid int) string {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid)) // it then does not match
+	if match := sleepingThread().FindSubmatch(status); match != nil {
+		return string(match[1])
+	}
+	return ""
 }
 
 func (id ID) threads() (stats []procfs.ProcStat) {
