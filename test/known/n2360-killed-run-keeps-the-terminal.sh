@@ -1,6 +1,7 @@
 #!/bin/bash
-# N2360: after KILL to a `run` under nohup that has lent its terminal to its command, the calling script's next prompt is stopped.
-# Cause: only `run` takes the terminal back. CONTROL=1 sends TERM.
+# N2360: after KILL to a `run` under nohup that has lent its terminal to its command, a prompt that follows at once stops the calling script.
+# Cause: the job's keeper takes the terminal back, but learns of the kill no sooner than the script. CONTROL=1 sends TERM.
+# Shows only sometimes.
 [ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net --mount bash "$0" "$@"
 { ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
 PORT=7400
@@ -12,7 +13,7 @@ cat >caller <<END
 "$SB" run rc1 --data n1 -- sh -c 'echo first >/dev/tty; head -n 1 /dev/tty >got; exec sleep 100' &
 until [ -s got ]; do sleep .1; done
 kill -$signal \$!; wait
-echo second >/dev/tty; head -n 1 /dev/tty; echo answered >/dev/tty
+echo second >/dev/tty; read -r _ </dev/tty; echo answered >/dev/tty
 END
 timeout 100 python3 - >seen <<'END' || broken "the terminal"
 import os, pty

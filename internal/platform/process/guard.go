@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
 	"strconv"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -28,6 +30,12 @@ func guard(line *os.File) (code int) {
 	go func() { // the supervisor would notice too, unless it is stopped with its group
 		for hangUp := []unix.PollFd{{Fd: int32(line.Fd()), Events: unix.POLLRDHUP}}; hangUp[0].Revents == 0; {
 			_, _ = unix.Poll(hangUp, -1) // a signal interrupts it
+		}
+		// Under nohup it gets time to give the terminal back, which cannot be done from our session.
+		for end := time.Now().Add(graceTime); signal.Ignored(syscall.SIGHUP) && time.Now().Before(end); time.Sleep(killPoll) {
+			if stat, _ := statOf(supervisor); stat.State == "T" {
+				break
+			}
 		}
 		done <- 1
 	}()

@@ -31,7 +31,7 @@ func newShelter() *shelter {
 	if !signal.Ignored(syscall.SIGHUP) {
 		return nil
 	}
-	terminal, err := unix.Open("/dev/tty", unix.O_RDWR|unix.O_CLOEXEC, 0)
+	terminal, err := openTerminal()
 	if err != nil {
 		return nil
 	}
@@ -122,12 +122,30 @@ func (s *shelter) end() {
 	if s == nil {
 		return
 	}
-	if front, _ := unix.IoctlGetInt(s.terminal, unix.TIOCGPGRP); front == s.group() {
+	s.takeBackFrom(s.group())
+	dismiss(s.leader)
+}
+
+// takeBackFrom also closes the terminal.
+func (s *shelter) takeBackFrom(group int) {
+	if front, _ := unix.IoctlGetInt(s.terminal, unix.TIOCGPGRP); front == group {
 		s.giveTo(unix.Getpgrp())
 	}
 	_ = unix.Close(s.terminal)
-	dismiss(s.leader)
 }
+
+// returnTerminal is for the supervisor of a Run that has been killed. If the leader of our group has gone too, its shell is taking
+// the terminal, and must not lose it to us.
+func returnTerminal(group int) {
+	if caller := Of(unix.Getpgrp()); group == 0 || !caller.Alive() || caller.Dying() {
+		return
+	}
+	if terminal, err := openTerminal(); err == nil {
+		(&shelter{terminal: terminal}).takeBackFrom(group)
+	}
+}
+
+func openTerminal() (int, error) { return unix.Open("/dev/tty", unix.O_RDWR|unix.O_CLOEXEC, 0) }
 
 // signalOwnGroup gives our caller the signals that it would have had from the terminal.
 func signalOwnGroup(signals signalSet) {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"time"
@@ -40,6 +41,8 @@ type supervisor struct {
 	got        lateSignals // since the command started
 	looks      <-chan time.Time
 	handled    *signalSet // those that the command has been seen to catch, block or ignore; nil until the first look
+	sleep      string     // the command's currentSleep at the last look
+	sleepSeen  time.Time  // the first look that found it in that
 }
 
 // supervise must run on the main thread, whose end makes the kernel kill the command.
@@ -117,6 +120,7 @@ func (sv *supervisor) serve(deadline <-chan time.Time, busy func() bool) bool {
 			sv.got[s.(syscall.Signal)] = time.Now()
 		case order, ok := <-sv.orders:
 			if !ok {
+				returnTerminal(sv.shelter)
 				return false
 			}
 			sv.mayEnd = sv.mayEnd || order.EndLeftovers
@@ -144,6 +148,9 @@ func (sv *supervisor) lookAtHandlers() {
 		handled = setOf(passedOn...)
 	}
 	sv.handled = new(handled | *cmp.Or(sv.handled, new(signalSet)))
+	if sleep := currentSleep(sv.command); sleep != sv.sleep {
+		sv.sleep, sv.sleepSeen = sleep, time.Now()
+	}
 }
 
 // mayAwaitSignals reports whether a process may be in sigwait, as tini is. Its status then shows those signals as not blocked.
@@ -152,13 +159,21 @@ func mayAwaitSignals(pid int) bool {
 	return err != nil || strings.HasPrefix(string(call), fmt.Sprint(unix.SYS_RT_SIGTIMEDWAIT, " "))
 }
 
-// mayHaveHandled is false for a signal that would have ended the command, so that a second copy cannot matter.
+// mayHaveHandled is false for a signal that would have ended the command, and if the command has slept since before the signal came.
 func (sv *supervisor) mayHaveHandled(s syscall.Signal) bool {
 	if sv.handled == nil {
 		return true
 	}
 	sv.lookAtHandlers()
-	return sv.handled.has(s)
+	sleptThrough := sv.sleep != "" && time.Since(sv.sleepSeen) > orderDelay && procIsOurs()
+	return sv.handled.has(s) && !sleptThrough
+}
+
+// takesCopiesAsOne reports whether the command is QEMU, which only notes that it is to stop, however often it is told.
+func (sv *supervisor) takesCopiesAsOne(s syscall.Signal) bool {
+	program, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", sv.command)) // in doubt, it is not
+	name := filepath.Base(program)
+	return setOf(stopping...).has(s) && (strings.HasPrefix(name, "qemu-system-") || name == "qemu-kvm") && procIsOurs()
 }
 
 func (sv *supervisor) pass(s syscall.Signal, groupGot bool) {
@@ -167,7 +182,7 @@ func (sv *supervisor) pass(s syscall.Signal, groupGot bool) {
 	}
 	target := sv.command
 	switch group, _ := unix.Getpgid(sv.command); {
-	case groupGot && group == unix.Getpgrp() && sv.mayHaveHandled(s):
+	case groupGot && group == unix.Getpgrp() && sv.mayHaveHandled(s) && !sv.takesCopiesAsOne(s):
 		return
 	case groupGot && sv.shelter != 0 && group == sv.shelter: // all of these would be in our group, but for nohup
 		target = -group
