@@ -24,7 +24,13 @@ What is left is a sender who picks out the keeper, the `cat` and `run` within a 
 command's handlers once a second, and passes on a signal that it has never caught, blocked or ignored, since a first copy would have ended it.
 `test/known/fixed/n100-*.sh` fails without that.
 
-For a command that catches the signal, it stays open. The kernel gives a process the same `siginfo` for a signal to its group as for its own, and keeps no trace
+Two kinds of command that catch the signal get it too. `test/known/fixed/n100-cancel-skips-*.sh` fails without either rule.
+
+- A process must wake to handle a signal. If the command has one thread, has no signal pending, and has been in the same sleep for over a second,
+  it cannot have had this one. That covers a script in `wait`.
+- QEMU only notes that it is to stop, so it always gets the cancel. In 40 runs under a stream of TERM, it exited with 0 and one message each time.
+
+For any other command that catches the signal, it stays open. The kernel gives a process the same `siginfo` for a signal to its group as for its own, and keeps no trace
 of one that was handled. So passing it on would give every such command two copies of a Ctrl-C. `test/known/n100-*.sh` shows it.
 
 ## Test
@@ -40,3 +46,6 @@ it twice.
 
 Expiring the witness's signals does not help when the two `kill` calls follow each other. With no witness, the command needs a
 group of its own, which [breaks terminals](../job-processes.md#each-signal-once).
+
+A second copy after a delay would cut short a slow clean-up, such as Python's `finally` after Ctrl-C. A witness outside `run`'s tree would
+only escape senders who walk that tree, and would leave a zombie for each job under an init that reaps none.

@@ -14,11 +14,25 @@ When the first process of a PID namespace exits, the kernel kills the rest befor
 
 ## Fix
 
-None. The node sees a connection that closed without a farewell, but so it does in a sound job that ends with `kill -KILL $qemu`.
+The end of the connection says nothing, since it also closes without a farewell in a sound job that ends with `kill -KILL $qemu`.
+So the node judges at its start, while the guest waits for the handshake. If the client is a QEMU with `-daemonize`, and a fork of its
+PID namespace's first process with the same arguments, that process will exit as soon as the guest has started. No sound job has such a guest.
+The disk then reports it as `doomed`, and `run` fails the job. That also holds for a container that a script or a daemon starts.
+
+It stays open if the first process is a script or a small init that starts QEMU. It also does for a guest on a `--file`, whose client
+is the file's server, and if the node restarts before the job's end, since the note is only in memory.
+
+For a script, no rule is right. Take `qemu -daemonize; exit` and `qemu -daemonize; kill $qemu; exit` in a container. The second is
+the usual clean-up, which passes outside one. In both the guest can die of the container's KILL before it has run again, so its socket
+and its exit status are the same.
 
 ## Test
 
-`test/known/x51-guest-ended-by-its-container-passes.sh`.
+`test/known/fixed/x51-*.sh`, which fails without the fix. `test/known/x51-*.sh` shows the rest.
+
+## Cost
+
+One more read of `/proc` for each connection to a job's disk, and a few for a client that is a fork.
 
 ## Tried or weighed, and dropped
 
