@@ -3,12 +3,15 @@ package diskpath
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"sync"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
 	"swarmboot/internal/node/nodeapi"
@@ -125,19 +128,26 @@ const dropperName = "drop-pages"
 // drop has another process open the file, which empties its cache. That waits, unkillably, for this server's answers. A thread of the
 // server, or any process that had the FUSE connection open, would therefore wait for ever if the server was killed.
 func (p *pages) drop() error {
-	path, err := FileOf(p.socket)
-	if path == "" {
+	all, err := mounts()
+	own := slices.IndexFunc(all, func(mount *mountinfo.Info) bool { return deviceOf(mount) == p.device }) // the disk may have other files
+	if own < 0 {
 		return cmp.Or(err, os.ErrNotExist)
 	}
 	dropper := exec.CommandContext(context.Background(), "/proc/self/exe")
-	dropper.Args, dropper.Env = []string{dropperName}, []string{"FILE=" + path, "GOMAXPROCS=1"} // as an argument, the path would look like a guest's
+	dropper.Args = []string{dropperName} // as an argument, the path would look like a guest's
+	dropper.Env = []string{"FILE=" + all[own].Mountpoint, "DEVICE=" + p.device, "GOMAXPROCS=1"}
 	return dropper.Run()
 }
 
 // Any program that can serve files can be their dropper, which then skips the rest of the program's start-up.
 func init() {
 	if len(os.Args) == 1 && os.Args[0] == dropperName {
-		if _, err := syscall.Open(os.Getenv("FILE"), syscall.O_RDONLY, 0); err != nil { // see drop
+		var opened syscall.Stat_t
+		file, err := syscall.Open(os.Getenv("FILE"), syscall.O_RDONLY|syscall.O_NONBLOCK, 0) // see drop
+		if err != nil || syscall.Fstat(file, &opened) != nil {
+			syscall.Exit(1)
+		}
+		if fmt.Sprint(unix.Major(opened.Dev), ":", unix.Minor(opened.Dev)) != os.Getenv("DEVICE") { // another mount covers the path
 			syscall.Exit(1)
 		}
 		syscall.Exit(0)

@@ -134,10 +134,12 @@ func mountedAt(path string) (string, error) {
 func deviceAt(path string) string {
 	all, _ := mounts() // without its number, a file's leases last until they are released
 	if i := slices.IndexFunc(all, func(mount *mountinfo.Info) bool { return mount.Mountpoint == path }); i >= 0 {
-		return fmt.Sprint(all[i].Major, ":", all[i].Minor)
+		return deviceOf(all[i])
 	}
 	return ""
 }
+
+func deviceOf(mount *mountinfo.Info) string { return fmt.Sprint(mount.Major, ":", mount.Minor) }
 
 // isGone holds only on evidence. A node leaves its sockets' files while it is down.
 func isGone(socket string) bool {
