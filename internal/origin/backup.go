@@ -25,11 +25,12 @@ func (o *Origin) restoreProblem() error {
 	return o.checkRestored()
 }
 
-// admitAfterRestore refuses what the catalogue refuses while history is lost. A member with no log may be about to get a backup's.
+// admitAfterRestore refuses what the catalogue refuses while history is lost, and the forgetting of hosts, since the caller's key
+// may have been revoked. A member with no log may be about to get a backup's.
 func (o *Origin) admitAfterRestore(ctx context.Context, command catalog.Command) error {
 	if command.Pardon {
 		return o.permitPardon(ctx)
-	} else if command.ID == "" && command.Sweep == nil || o.farm.Status().HasLog && o.checkRestored() == nil {
+	} else if command.ID == "" && command.Sweep == nil && command.ForgetHosts == nil || o.farm.Status().HasLog && o.checkRestored() == nil {
 		return nil
 	} else if err := o.confirm(ctx); err != nil {
 		return err
