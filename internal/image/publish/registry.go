@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -21,6 +22,8 @@ import (
 	"oras.land/oras-go/v2/registry/remote/auth"
 	"oras.land/oras-go/v2/registry/remote/credentials"
 	"oras.land/oras-go/v2/registry/remote/errcode"
+
+	"swarmboot/internal/platform/retry"
 )
 
 const (
@@ -30,6 +33,8 @@ const (
 
 var manifestTypes = strings.Join([]string{oci.MediaTypeImageManifest, oci.MediaTypeImageIndex,
 	"application/vnd.docker.distribution.manifest.v2+json", "application/vnd.docker.distribution.manifest.list.v2+json"}, ", ")
+
+var errNoToken = errors.New("the registry's token service sent no token")
 
 var configTypes = []string{oci.MediaTypeImageConfig, "application/vnd.docker.container.image.v1+json"}
 
@@ -94,7 +99,20 @@ func dockerCredential(ctx context.Context, host string) (auth.Credential, error)
 	if err != nil {
 		return auth.EmptyCredential, fmt.Errorf("reading Docker's credentials: %w", err)
 	}
-	credential, err := credentials.Credential(store)(ctx, host)
+	var credential auth.Credential
+	answered := make(chan error, 1)
+	go func() {
+		var err error
+		credential, err = credentials.Credential(store)(ctx, host)
+		answered <- err
+	}()
+	select {
+	case err = <-answered:
+	case <-ctx.Done(): // That kills a helper, but the library would wait for the helper's children too.
+	}
+	if ctx.Err() != nil {
+		return auth.EmptyCredential, ctx.Err()
+	}
 	if err != nil && strings.Contains(err.Error(), "invalid config format") { // the rest of it quotes the password
 		return credential, fmt.Errorf("the entry for %s in %s is damaged; run `docker login` again", host, store.ConfigPath())
 	} else if err != nil {
@@ -129,8 +147,13 @@ func (r *repository) send(request *http.Request) (*http.Response, error) {
 		return nil, errors.New("the registry redirects to an address that is not a valid URL")
 	case wrapped:
 		return nil, wrapper.Err
+	case err != nil && strings.Contains(err.Error(), "failed to decode response"): // which quotes the token service's address
+		if errors.Is(err, io.ErrUnexpectedEOF) || errors.As(err, new(net.Error)) {
+			return nil, retry.Later(errors.New("the reply of the registry's token service broke off"))
+		}
+		return nil, errNoToken
 	case err != nil && strings.HasPrefix(err.Error(), `GET "`): // the address may be a signed one, from a redirect
-		return nil, cmp.Or(errors.Unwrap(err), errors.New("the registry's token service sent no token"))
+		return nil, cmp.Or(errors.Unwrap(err), errNoToken)
 	}
 	return reply, err
 }
