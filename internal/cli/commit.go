@@ -29,7 +29,7 @@ func (c *commitCommand) Run(e *env) error {
 // commit publishes the VM's disk, which must have that ID if there is one.
 func (c *commitCommand) commit(e *env, id string, judge func([]nodeapi.Trouble) error) error {
 	if err := reserveOutput(); err != nil {
-		return fmt.Errorf("nothing is committed, since the result could not be printed: %w", err)
+		return fmt.Errorf("nothing is committed, since %w: %w", errUnprinted, err)
 	}
 	patch, release, err := commit.Open(e.ctx, c.node(), nodeapi.Compare{VM: c.VM, ID: id, Disk: c.Disk}, judge)
 	if err != nil {

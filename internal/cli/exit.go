@@ -10,6 +10,7 @@ import (
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/platform/vfs"
 )
 
 // Exit codes.
@@ -29,6 +30,16 @@ func exitCode(err error) int {
 	default:
 		return exitFailed
 	}
+}
+
+var errUnprinted = errors.New("the result could not be printed")
+
+// laterIfFull marks a lack of room on this machine as worth a repeat. A lost result is not, since its command has done its work.
+func laterIfFull(err error) error {
+	if vfs.NoRoom(err) && !errors.Is(err, errUnprinted) {
+		return retry.Later(err)
+	}
+	return err
 }
 
 func isAny(err error, kinds ...error) bool {

@@ -127,7 +127,7 @@ func (e *env) print(result any, text func(w io.Writer)) error {
 	if errors.Is(err, syscall.EPIPE) { // as for any program in front of `head`
 		return exitStatus(128 + syscall.SIGPIPE)
 	} else if err != nil {
-		return fmt.Errorf("the result could not be printed: %w", err)
+		return fmt.Errorf("%w: %w", errUnprinted, err)
 	}
 	return nil
 }
