@@ -19,7 +19,7 @@ var (
 	// ErrNoMajority means that a read could not be confirmed, or that a change was not made and never will be.
 	ErrNoMajority = errors.New("the farm's origins and witnesses have no majority")
 	// ErrUnknown means that a change may have been made, or may still be.
-	ErrUnknown = errors.New("the outcome is unknown")
+	ErrUnknown = errors.New("the log has yet to confirm an entry")
 )
 
 // requests are the reads and proposals of this member's callers.
