@@ -19,7 +19,8 @@ The origin that binds a name notes `uploaded` if it has every piece. Such an ima
 
 ## Test
 
-`TestABootableImageThatWasNotEarlyIsOwed`, which checks the log's note and not `backup` itself. The whole case was run by hand, once without the fix and once with it.
+`TestABootableImageThatWasNotEarlyIsOwed` checks the log's note. `TestABackupWithoutABootableImageFailsUnlessThatIsEarly` backs up a store that has the
+log's entry and not the image, and fails without the fix. A model ran the whole case on separate processes, once without the fix and once with it.
 
 ## Cost
 
