@@ -74,7 +74,8 @@ func (c *serveFilesCommand) Run(e *env) error {
 	ctx, stop := context.WithCancel(context.WithoutCancel(e.ctx))
 	defer stop()
 	defer context.AfterFunc(e.ctx, func() {
-		if isFileServer(process.Of(os.Getppid())) { // Whether a signal ends the files is for the holder to say, while there is one.
+		// Whether a signal ends the files is for the holder to say, while there is one. A successor is our child.
+		if isFileServer(process.Of(os.Getppid())) || slices.ContainsFunc(process.Of(os.Getpid()).Descendants(), isFileServer) {
 			os.Exit(0)
 		}
 		stop()
@@ -86,7 +87,7 @@ func (c *serveFilesCommand) Run(e *env) error {
 			}
 		}
 	}()
-	return diskpath.Serve(ctx, c.Files, c)
+	return diskpath.Serve(ctx, c.Files, c, func() *exec.Cmd { return fileProcess(holdFilesVerb, os.Args[2:]...) })
 }
 
 // patience is how long a guest waits for its node.

@@ -10,7 +10,8 @@
 // # Files
 //
 // One process serves all files of a VM, as an NBD client of the node, so the files outlast the node. Its parent, the holder, mounts them,
-// and keeps their FUSE connections and tables of handles open, so they also outlast the server. Either process removes them at the end.
+// and keeps their FUSE connections and tables of handles open, so they also outlast the server.
+// A server that loses its holder starts a successor. Either process removes them at the end.
 // Each file is in one of these states:
 //
 //	idle       Nobody has it open, and it has no connection, so the node counts the disk as unused.

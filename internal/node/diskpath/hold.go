@@ -27,9 +27,20 @@ type mounted struct {
 // numberVariable gives a server the number of its nth file, whose path may by then have another mount.
 func numberVariable(n int) string { return fmt.Sprint("DEVICE_", n) }
 
-// inherited returns a server's nth file.
+func firstDescriptor(n int) int { return 3 + 3*n }
+
+// handOver lets a process inherit the files.
+func handOver(cmd *exec.Cmd, all []mounted) *exec.Cmd {
+	for n, m := range all {
+		cmd.ExtraFiles = append(cmd.ExtraFiles, m.device, m.handles, m.access)
+		cmd.Env = append(cmd.Environ(), numberVariable(n)+"="+m.number)
+	}
+	return cmd
+}
+
+// inherited returns this process's nth file.
 func inherited(f File, n int) mounted {
-	first := uintptr(3 + 3*n)
+	first := uintptr(firstDescriptor(n))
 	syscall.CloseOnExec(int(first)) // see pages.drop
 	return mounted{f, os.NewFile(first, "/dev/fuse"), os.NewFile(first+1, "handles"), os.NewFile(first+2, "access"), os.Getenv(numberVariable(n))}
 }
@@ -39,24 +50,27 @@ const crashed, crashesApart = 2, 10 * time.Second
 
 // Hold mounts a VM's files, all or none, and calls ready. It keeps a server running, which is a process that calls Serve with the same files.
 // It removes them when ctx ends, or if a server fails and no other can take over.
+// In a process that Serve has started, it takes over that server's files in place of mounting them.
 func Hold(ctx context.Context, files []File, server func() *exec.Cmd, ready func()) (err error) {
 	var all []mounted
-	var descriptors []*os.File
 	defer func() { err = errors.Join(err, removeAll(ctx, all)) }()
-	for _, f := range files {
+	if os.Getenv(successorVariable) != "" {
+		all = succeed(ctx, files)
+		if !prepareNextServer(ctx, all) {
+			return nil
+		}
+	}
+	for _, f := range files[len(all):] {
 		var m mounted
 		if err := locked(ctx, f.Path, func() (err error) { m, err = f.mount(); return err }); err != nil {
 			return err
 		}
-		all, descriptors = append(all, m), append(descriptors, m.device, m.handles, m.access)
+		all = append(all, m)
 	}
 	var lastCrash time.Time
 	for {
-		cmd := server()
-		cmd.ExtraFiles = descriptors
-		for n, m := range all {
-			cmd.Env = append(cmd.Environ(), numberVariable(n)+"="+m.number)
-		}
+		cmd := handOver(server(), all)
+		cmd.Env = append(cmd.Environ(), fmt.Sprint(holderVariable, "=", os.Getpid()))
 		if err := cmd.Start(); err != nil {
 			return err
 		}
@@ -69,15 +83,23 @@ func Hold(ctx context.Context, files []File, server func() *exec.Cmd, ready func
 		if cmd.ProcessState.ExitCode() == crashed {
 			failed, lastCrash = time.Since(lastCrash) < crashesApart, time.Now()
 		}
-		if ctx.Err() != nil || failed || !slices.ContainsFunc(all, mounted.inPlace) {
+		if failed || !prepareNextServer(ctx, all) {
 			return err
 		}
-		for _, m := range all {
-			if err := m.resend(); err != nil && !m.ended() {
-				return err
-			}
+	}
+}
+
+// prepareNextServer follows a server's end, and reports whether another is needed and can take over.
+func prepareNextServer(ctx context.Context, all []mounted) bool {
+	if ctx.Err() != nil || !slices.ContainsFunc(all, mounted.inPlace) {
+		return false
+	}
+	for _, m := range all {
+		if m.resend() != nil && !m.ended() {
+			return false
 		}
 	}
+	return true
 }
 
 // mount needs the folder's lock.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"os/exec"
 	"slices"
 	"strconv"
 	"sync"
@@ -98,7 +99,8 @@ const (
 )
 
 // Serve serves the files that this process has inherited from Hold. It removes them when ctx ends, or once their disk has gone.
-func Serve(ctx context.Context, files []File, node Node) error {
+// If its holder is killed, it starts another, which is a process that calls Hold with the same files.
+func Serve(ctx context.Context, files []File, node Node, holder func() *exec.Cmd) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var all []mounted
@@ -116,6 +118,7 @@ func Serve(ctx context.Context, files []File, node Node) error {
 		running.Go(r.run)
 	}
 	go func() { running.Wait(); cancel() }()
+	go replaceHolder(ctx, all, holder)
 	for retry.Sleep(ctx, watchEvery) {
 		if !isGone(files[0].Socket) {
 			continue
