@@ -8,7 +8,8 @@ node
 "$SB" attach base --vm v --file disk.raw >/dev/null || exit 2
 if [ "$CONTROL" != 1 ]; then
 	kill $NODE; wait $NODE
-	{ kill -9 $(pgrep -f "(hold|serve)-files.*--data=$W/") && umount disk.raw; } || exit 2
+	both=$(pgrep -f "(hold|serve)-files.*--data=$W/") # each would replace the other
+	{ kill -STOP $both && kill -9 $both && umount disk.raw; } || exit 2
 	node
 fi
 "$SB" detach v >/dev/null || exit 2

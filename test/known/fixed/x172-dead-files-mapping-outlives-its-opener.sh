@@ -14,7 +14,7 @@ pages = mmap.mmap(os.open("fs.raw", os.O_RDONLY), 4096, prot=mmap.PROT_READ); pa
 if child := os.fork(): print(child); exit()
 os.close(1)
 while os.path.exists("k"): time.sleep(.1)') || broken "the reader"
-old=$(server); kill -9 $(($(ps -o ppid= -p "$old"))) "$old"
+kill_both
 exits 0 attach rc1 --vm vm --data n1 --file fs.raw --resume
 timeout 200 qemu-io -f raw -c 'write -q -f -P 7 0 4k' "$URI" & writer=$!
 await 60 sh -c "grep -q 'a write waits' n1.log || ! kill -0 $writer"

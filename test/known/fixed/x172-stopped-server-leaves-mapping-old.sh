@@ -25,6 +25,6 @@ write 1; ends; sees 1
 kill -STOP "$(server)"; write 2; waits "the server is stopped"
 SIG=KILL stop 1; wait "$writer"; node 1; write 3; waits "the node has restarted"
 kill -CONT "$(server)"; ends; sees 3
-old=$(server); kill -9 $(($(ps -o ppid= -p "$old"))) "$old"; write 4; waits "the file has no server"
+kill_both; write 4; waits "the file has no server"
 kill "$reader"; umount -l fs.raw; ends
 right "no write has returned before the mapping had it"
