@@ -18,9 +18,12 @@ A FUSE connection ends with its last descriptor, and the kernel lets no process 
 and starts another. The open handles are in a memfd, so the writer stays the writer. The server goes on if the holder is killed. ext4 on a loop device
 took 300 MiB over eight kills, and its files compared equal. The cost is one more process for each VM with files, with 28 MB resident, shared pages included.
 
+At first nothing replaced a killed holder, so any later end of the server lost the file. The server now notices within 0.2 s, and starts a successor
+that inherits the descriptors and waits for its end. A job that checked each of its writes passed and committed over six kills of each.
+
 The file is still lost, though not the disk's writes, in two cases:
 
-- Both processes are killed. The kernel ends a connection with its last descriptor, and a third holder could be killed too.
+- Both processes are killed before either has replaced the other. The kernel ends a connection with its last descriptor, and a third holder could be killed too.
 - Linux is older than 6.9, and cannot resend.
 
 No later process can mend the first case. In an experiment on Linux 7.3, an open descriptor gave ENOTCONN after both kills. A remount with a new
@@ -38,5 +41,5 @@ or a dead program's write could land on a later one.
 
 ## Test
 
-The three `test/known/fixed/x133-*.sh`, which fail without the fixes, `TestAGuestOutlivesItsFilesServer` and `TestNoRequestOvertakesAKilledProcesssWrite`.
+The four `test/known/fixed/x133-*.sh`, which fail without the fixes, `TestAGuestOutlivesItsFilesServer` and `TestNoRequestOvertakesAKilledProcesssWrite`.
 `test/known/x133-*.sh` shows the rest.
