@@ -69,6 +69,15 @@ type Page struct {
 	Pardoned []string       `json:"pardoned,omitempty"` // those of them whose removal may be among the changes that the farm has lost
 	Farm     FarmID         `json:"farm,omitempty"`
 	Receipt  Receipt        `json:"receipt,omitzero"`
+	// PardonedAt is the Receipt's Pardons when Pardoned was last set. 0.5.0 saves a receipt without either.
+	PardonedAt uint64 `json:"pardoned_at,omitempty"`
+}
+
+// heedPardons puts every removal in doubt if the receipt tells of an accepted loss that the page has yet to allow for.
+func (p *Page) heedPardons() {
+	if p.PardonedAt != p.Receipt.Pardons {
+		p.Pardoned, p.PardonedAt = p.Removed, p.Receipt.Pardons
+	}
 }
 
 // Ledger is a host's side of the catalogue.
@@ -116,6 +125,7 @@ func (l *Ledger) load() error {
 	if page.Farm == "" && len(page.Removed) > 0 { // stored before farms had IDs
 		page.Farm = originalFarm
 	}
+	page.heedPardons()
 	mark, err := readMark(config.FS, config.MarkPath)
 	if err != nil {
 		return err
@@ -362,10 +372,8 @@ func (l *Ledger) keep(receipt Receipt) {
 		if l.page.Farm == "" || receipt.Pardons != held.Pardons {
 			l.forgetBulletins()
 		}
-		if receipt.Pardons != held.Pardons {
-			l.page.Pardoned = l.page.Removed
-		}
 		l.page.Farm, l.page.Receipt, l.unsaved = receipt.Farm, receipt, true
+		l.page.heedPardons()
 		l.announce()
 	}
 }
