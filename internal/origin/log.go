@@ -52,6 +52,8 @@ type membership struct {
 	lostLog           atomic.Pointer[lostLog]
 	lostRemovals      sync.Map    // the names that are removed in the logs which it has set aside, or no longer has
 	hasLostTombstones atomic.Bool // some of those may still be in the store
+	doubting          sync.Mutex  // held while that or its file changes
+	doubtIsSaved      bool
 	alone             loneAnswers
 	freeingUntil      atomic.Pointer[time.Time]
 }
@@ -82,7 +84,7 @@ func (o *Origin) join(config Config) error {
 	defer close(opened)
 	save := func(write func() error) error {
 		<-opened
-		if err := o.dropLostTombstones(); err != nil {
+		if err := o.markLostTombstones(); err != nil {
 			return err
 		}
 		return o.withRoom(write)
@@ -102,9 +104,7 @@ func (o *Origin) join(config Config) error {
 	}
 	status := o.farm.Status()
 	o.farm.run = status.Run
-	if status.StartedBlank && catalog.Marked(o.disk, config.Store) {
-		o.noteLostRemovals(seed.Removed)
-	}
+	o.recallLostRemovals(seed.Removed, status.StartedBlank && catalog.Marked(o.disk, config.Store))
 	return nil
 }
 

@@ -2,10 +2,8 @@ package origin
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
-	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/council"
 )
@@ -47,32 +45,3 @@ func (o *Origin) lostLogProblem() error {
 	return nil
 }
 
-// noteLostRemovals takes the removals of a log that this member has left. They count only if the farm's log has them too.
-func (o *Origin) noteLostRemovals(names []string) {
-	for _, name := range names {
-		o.farm.lostRemovals.Store(name, nil)
-		o.farm.hasLostTombstones.Store(true)
-	}
-}
-
-// dropLostTombstones comes before each save of the log. Beside the farm's log, the next run would take them for removals to propose.
-func (o *Origin) dropLostTombstones() error {
-	if !o.farm.hasLostTombstones.Load() || o.estranged() != nil {
-		return nil
-	}
-	o.burying.Lock()
-	defer o.burying.Unlock()
-	_, unlogged, err := o.compareTombstones()
-	if err == nil {
-		err = o.store.Unremove(slices.DeleteFunc(unlogged, func(name string) bool { return !o.isLostRemoval(name) })...)
-	}
-	o.farm.hasLostTombstones.Store(err != nil)
-	return err
-}
-
-// isLostRemoval reports whether a tombstone that the log lacks is from another history, in which the name may have had another image.
-func (o *Origin) isLostRemoval(name string) bool {
-	_, lost := o.farm.lostRemovals.Load(name)
-	_, conflicting := o.catalog.Strays()
-	return lost || slices.ContainsFunc(conflicting, func(r store.Record) bool { return r.Name == name })
-}

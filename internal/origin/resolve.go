@@ -112,13 +112,17 @@ func (o *Origin) speaksFor(caller catalog.Receipt) bool {
 
 // lastKnown looks up a name with no other member's help. A member applies a committed entry before its own disk says so, and a power
 // cut can come between. The store's record then vouches for the binding, since only an applied entry gives a record its rank.
+// A tombstone that the catalogue lacks may be of a later removal or of another history, so its name is neither given nor denied.
 func (o *Origin) lastKnown(name string) (store.Record, error) {
-	if _, err := o.catalog.LookUpToBind(name); errors.Is(err, store.ErrNotFound) {
-		if held, err := o.store.Image(name); err == nil && !held.Unranked && !held.Unfinished {
-			return held.Bare(), nil
-		}
+	held, inStore := o.store.Image(name)
+	if _, err := o.catalog.LookUpToBind(name); errors.Is(err, store.ErrNotFound) && inStore == nil && !held.Unranked && !held.Unfinished {
+		return held.Bare(), nil
 	}
-	return o.catalog.Image(name)
+	record, err := o.catalog.Image(name)
+	if err == nil && errors.Is(inStore, store.ErrRemoved) {
+		return store.Record{}, errNobodyConfirms
+	}
+	return record, err
 }
 
 // votes reports whether waiting for an election can help this member.

@@ -115,14 +115,12 @@ func (o *Origin) takeStrays(ctx context.Context) error {
 	defer o.adopting.Release(1)
 	_, unlogged, err := o.compareTombstones()
 	proposed, conflicting := o.catalog.Strays()
-	if err != nil || len(unlogged)+len(proposed)+len(conflicting) == 0 || o.confirm(ctx) != nil {
+	if err != nil || len(unlogged)+len(proposed)+len(conflicting) == 0 && !o.farm.hasLostTombstones.Load() || o.confirm(ctx) != nil {
 		return err
 	}
-	for _, name := range unlogged {
-		if o.isLostRemoval(name) {
-			err = errors.Join(err, o.store.Unremove(name))
-			continue
-		}
+	toPropose := slices.DeleteFunc(slices.Clone(unlogged), o.isLostRemoval)
+	err = o.dropLostTombstones()
+	for _, name := range toPropose {
 		_ = o.adopt(ctx, catalog.Command{Remove: &catalog.Removal{Names: []string{name}, Unreadable: []string{name}}}) // a tag keeps it
 	}
 	proposed, conflicting = o.catalog.Strays()
