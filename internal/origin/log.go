@@ -219,7 +219,8 @@ func (o *Origin) report(ctx context.Context) error {
 		commands = append(commands, catalog.Command{Upgrade: catalog.Format})
 	}
 	if members[status.Self].Run != o.farm.run {
-		commands = append(commands, catalog.Command{Wake: &catalog.Waking{Addr: status.Self, Member: catalog.Member{Run: o.farm.run, Witness: o.witness}}})
+		member := catalog.Member{Run: o.farm.run, Witness: o.witness}
+		commands = append(commands, catalog.Command{Wake: &catalog.Waking{Addr: status.Self, Member: member, Beside: status.Answering}})
 	}
 	for addr, member := range members { // an origin that is left alone has no address, and its earlier run must not count as another member
 		isOther := slices.Contains(slices.Concat(status.Away, status.Forgotten), addr) && !slices.Contains(status.Addrs, addr)

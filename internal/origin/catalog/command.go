@@ -116,7 +116,7 @@ func (s *State) apply(c Command) (outcome Outcome) {
 		s.forgetMember(c.ForgetMember)
 	case c.Wake != nil:
 		if s.upgraded() && s.Members[c.Wake.Addr].Run != c.Wake.Run {
-			s.noteWaking()
+			s.noteWaking(*c.Wake)
 		}
 		s.wake(*c.Wake)
 	case c.Upgrade > s.Format:

@@ -26,7 +26,8 @@
 // A sweep releases an image when no disk uses it, and every host that could have attached it has saved its removal. That rests on
 // what hosts have said, and a restart can make this false: the host may be a copy of one that is switched off, or an origin may
 // have lost what it heard. Nobody can tell such a restart from a harmless one. So if any came after the image was bound, the image
-// is freed only once a grace has passed since the last, in which the missing host can call.
+// is freed only once a grace has passed since the last, in which the missing host can call. A restart of a lone origin, or of two members
+// at once, also counts for the images that are bound after it. It may be a restore, whose lost history had the same bytes under a disk.
 //
 // The order of binding is not always age: after a restore, a recovery or a join, an old image is bound anew. So an image that the log
 // has adopted from a store replaces another only if their dates agree. If an earlier log may have served it, every absent host claims

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"swarmboot/internal/image/store"
@@ -64,7 +65,7 @@ func (c *Catalog) MayHaveServed(record store.Record) bool {
 
 // noteLoss follows a pardon. Whatever is published from now on may have been in the lost history too, where any host could attach it.
 func (s *State) noteLoss() {
-	s.Pardoned = new(s.Clock)
+	s.Doubted = new(s.Clock)
 	for id, host := range s.Hosts {
 		if !host.Present {
 			host.Horizon = anyImage
@@ -73,31 +74,27 @@ func (s *State) noteLoss() {
 	}
 }
 
-// noteWaking counts a member's new run against the hosts that have yet to see it.
-func (s *State) noteWaking() {
-	s.Woke = s.Clock
-	for id, host := range s.Hosts {
-		host.Missed++
-		s.Hosts[id] = host
+// noteWaking looks for a restart that may have lost history unseen. Every change is on two members, or on the only one. So none is lost
+// while the other members' runs go on, and otherwise their disks may all be snapshots.
+func (s *State) noteWaking(w Waking) {
+	ended := 0
+	for _, member := range s.Members {
+		if member.Run != "" && member.Run != w.Run && !slices.Contains(w.Beside, member.Run) {
+			ended++
+		}
+	}
+	if ended > 1 || ended == 1 && len(s.Members) == 1 {
+		s.noteRestart()
+		s.Doubted = new(s.Clock)
 	}
 }
 
-// lastDoubt is the last restart that may have hidden a disk on an image. One from before the binding counts if it has lost history,
-// or may have: every member has restarted, and a host that could show the loss has been away ever since.
+// lastDoubt is the last restart that may have hidden a disk on an image. One from before the binding counts if it may have lost history.
 func (s *State) lastDoubt(name Name) Restart {
-	if s.Restart.Seq >= name.Record.Seq {
-		return s.Restart
+	if s.Restart.Seq < name.Record.Seq && s.Doubted != nil {
+		return Restart{s.Seq, *s.Doubted}
 	}
-	doubt := s.Restart
-	if s.Pardoned != nil {
-		doubt = Restart{s.Seq, *s.Pardoned}
-	}
-	for _, host := range s.Hosts {
-		if host.Missed > 0 && host.Missed >= len(s.Members) && !host.Present && !host.HasLeft() && (s.Pardoned == nil || *s.Pardoned < s.Woke) {
-			return Restart{s.Seq, s.Woke}
-		}
-	}
-	return doubt
+	return s.Restart
 }
 
 // graceLeft is how much longer a removed image must stay for the hosts that a restart may have hidden. Restarts after its release

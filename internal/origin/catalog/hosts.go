@@ -44,8 +44,6 @@ type Host struct {
 	Removals uint64 `json:"removals,omitempty"`
 	// Forked means that two copies of a folder have spoken under this ID. Neither may again, so it releases nothing.
 	Forked bool `json:"forked,omitempty"`
-	// Missed counts the members' starts since the host last spoke.
-	Missed int `json:"missed,omitempty"`
 }
 
 // admits reports whether a statement is from the folder that this ID stands for, and not from a copy.
@@ -108,11 +106,9 @@ func (s *State) merge(row Host, heard Heard) Host {
 	if older.Version > newer.Version {
 		newer, older = older, newer
 	}
-	if heard.Present || !heard.Recalled && heard.Statement.Version > row.Version { // it has seen this log, and said what it uses
-		row.Missed = 0
-		if row.Horizon == anyImage {
-			row.Horizon = s.Seq
-		}
+	hasSpoken := heard.Present || !heard.Recalled && heard.Statement.Version > row.Version // it has seen this log, and said what it uses
+	if hasSpoken && row.Horizon == anyImage {
+		row.Horizon = s.Seq
 	}
 	if row.Present && !heard.Present { // another origin may have relied on that until now
 		row.Horizon = s.Seq

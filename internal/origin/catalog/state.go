@@ -37,9 +37,8 @@ type State struct {
 	Steps   uint64        `json:"steps"` // how many commands have been applied
 	Clock   time.Duration `json:"clock"` // how long the farm has run, at the least
 	Restart Restart       `json:"restart"`
-	// The Clock when a member last woke, and when a loss of history was last accepted.
-	Woke     time.Duration  `json:"woke,omitempty"`
-	Pardoned *time.Duration `json:"pardoned,omitempty"`
+	// Doubted is the Clock when a loss of history was last accepted, or may last have gone unseen.
+	Doubted *time.Duration `json:"doubted,omitempty"`
 
 	History History `json:"history"`
 }
@@ -105,6 +104,7 @@ func (s *State) noteRestart() { s.Restart = Restart{s.Seq, s.Clock} }
 type Waking struct {
 	Addr string `json:"addr"`
 	Member
+	Beside []string `json:"beside,omitempty"` // the runs of the members that answer it
 }
 
 func (s *State) wake(w Waking) {

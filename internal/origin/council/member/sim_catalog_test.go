@@ -173,7 +173,7 @@ func (n *names) report(m *machine, then func()) {
 	}
 	var commands []catalog.Command
 	if o.Summary().Members[status.Self].Run != status.Run {
-		commands = append(commands, catalog.Command{Wake: &catalog.Waking{Addr: status.Self, Member: catalog.Member{Run: status.Run, Witness: m.witness()}}})
+		commands = append(commands, catalog.Command{Wake: &catalog.Waking{Addr: status.Self, Member: catalog.Member{Run: status.Run, Witness: m.witness()}, Beside: status.Answering}})
 	}
 	news := o.News()
 	if news != nil {

@@ -21,6 +21,7 @@ type Status struct {
 	Seats         []Seat
 	Away          []string // the members that have lost their seats
 	Voteless      []string // those that answer, and have no vote or have yet to wake
+	Answering     []string // the runs of those that answer
 	Forgotten     []string
 	Awaited       []string // whom it waits for, to wake or to found
 	Wakes         int      // how often it has woken in this run
@@ -41,6 +42,9 @@ func (m *Member) Status() Status {
 		status.Self = m.state.Seats[id].Addr
 	} else {
 		status.Self = m.state.spelling(m.addrs, cmp.Or(m.ownAddr(), cmp.Or(m.addrs...)))
+	}
+	for _, a := range m.answers() {
+		status.Answering = append(status.Answering, a.From.Run)
 	}
 	status.Voteless = slices.DeleteFunc(m.state.addrs(), func(addr string) bool {
 		if r := m.reportFrom(addr); r != nil {
