@@ -136,12 +136,39 @@ func TestMinOriginsDoesWithoutAnOriginThatDiesBetweenTheStages(t *testing.T) {
 	}
 }
 
+// trustingUpload finds pieces as another upload does.
+type trustingUpload struct {
+	*upload.Upload
+	finder *upload.Upload
+}
+
+func (u trustingUpload) Find(contents ...store.Content) []store.Found {
+	return u.finder.Find(contents...)
+}
+
+func TestAnEarlyUploadBringsWhatHasRottedOnEveryOrigin(t *testing.T) {
+	t.Parallel()
+	r := rigOnRealDisks(t, 2)
+	r.publishTagged("rc1", firstRelease, "latest")
+	r.spoil(firstRelease[:512<<10])
+	must.Pass(t, r.publishAs(upload.Options{Name: "rc2", RereadLater: true, Early: true}))
+	r.awaitSafe()
+}
+
 func TestRotOnEveryOriginKeepsAnImageFromBeingSafe(t *testing.T) {
 	t.Parallel()
 	r := rigOnRealDisks(t, 2)
 	r.publishTagged("rc1", firstRelease, "latest")
 	r.spoil(firstRelease[:512<<10])
-	err := r.publishAs(upload.Options{Name: "rc2", RereadLater: true, Early: true}) // any other would not bind the name
+	// The early publisher of 0.5.0 takes the origins' word for the pieces that they hold. Any other would not bind the name.
+	finder := must.Get(upload.Start(t.Context(), r.client(keys.Publisher), upload.Options{Name: "rc2", RereadLater: true}))
+	_, err := publish.Run(t.Context(), publish.Config{Stream: bytes.NewReader(nextRelease(firstRelease)), Name: "rc2",
+		To: func(ctx context.Context) (publish.Destination, error) {
+			u := must.Get(upload.Start(ctx, r.client(keys.Publisher), upload.Options{Name: "rc2", Early: true}))
+			u.PlanTags([]string{"latest"})
+			return trustingUpload{u, finder}, nil
+		}})
+	finder.Close()
 	if expectUnknown(t, err); !errors.Is(err, store.ErrIncomplete) {
 		t.Errorf("the publish gives %v", err)
 	}

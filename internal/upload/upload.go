@@ -26,6 +26,7 @@ type Options struct {
 	Name string
 	// RereadLater has the origins read the pieces that they hold only at the end, and binds a new name once the first has done so.
 	// If a piece proves damaged on all of them, Finish fails with store.ErrIncomplete, and another upload must bring it.
+	// An early upload has them read as it finds them.
 	RereadLater bool
 	// Early binds the name before the pieces are sent, so guests boot during the upload. It is off by default, since their reads
 	// then wait for a publisher that has died. Turn it on if much of an image is new, or the link is slow. See journal/early-publish.md.
@@ -78,7 +79,7 @@ func Start(ctx context.Context, client *originapi.Client, options Options) (*Upl
 		_, err := u.Image(ctx, options.Name) // one stage is right whatever the name means
 		u.staged = errors.Is(err, store.ErrNotFound)
 	}
-	unread := options.RereadLater && u.staged
+	unread := u.staged && !options.Early // which binds its name before the end
 	u.finds = newFindQueue(func(contents []store.Content) []store.Found { return t.find(contents, unread) })
 	if options.Early {
 		u.early, err = t.startEarly()

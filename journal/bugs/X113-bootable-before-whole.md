@@ -31,7 +31,11 @@ No fix exists while the flag does. It asks for guests to start while some piece 
 The proof does not cover reused pieces. An overlay cannot send those of its base, so its name could be bound to an image that no repeat completes. An early publish that reads only the change now waits until every
 origin has read its base. That cost was not measured. `test/known/fixed/x113-early-on-damaged-piece.sh` failed without the fix.
 
-An early publish that reads its whole source still does not wait. It sends a damaged piece again by itself, so that matters only if it dies. Having `Find` read the pieces closes this too, and was built, in one line of `upload.Start`.
-It was left out because `TestFaultsBetweenBootableAndSafe` and `TestRotOnEveryOriginKeepsAnImageFromBeingSafe` reach their rotten state this way, and no time was left to replace the first.
+An early publish that reads its whole source took the origins' word for the pieces that they held. If one had rotted on all of them and the publisher died, reads of it failed
+even though the upload had ended. The origins now read each piece as the publisher asks for it, and it sends those that are damaged like new ones. So what remains is only the upload that has not ended.
+The reading is now before `bootable`, and overlaps the hashing. Its cost was not measured apart; the table above has that of the same reading without `--early`.
 
-The same `publish` repairs both. `test/known/x113-dead-early-publisher-spends-name.sh` is expected to fail.
+`TestAnEarlyUploadBringsWhatHasRottedOnEveryOrigin` failed without the fix. `TestFaultsBetweenBootableAndSafe` and `TestRotOnEveryOriginKeepsAnImageFromBeingSafe` reached their rotten state through this gap.
+They keep every check, and now get there with a publisher that asks as that of 0.5.0 does, which origins must still withstand.
+
+The same `publish` repairs it. `test/known/x113-dead-early-publisher-spends-name.sh` is expected to fail.

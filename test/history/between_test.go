@@ -50,7 +50,7 @@ func TestFaultsBetweenBootableAndSafe(t *testing.T) {
 		run := func(t *testing.T, plant string) check.Verdict {
 			t.Parallel()
 			s := s
-			s.plant = plant
+			s.plant, s.trusting = plant, c.rot
 			i := newFarm(t, s).openInterval(c.rot, c.early)
 			c.strike(i)
 			i.close(c.rot || c.early)
@@ -91,7 +91,7 @@ type interval struct {
 	next    *image
 	args    []string // of its publish
 	early   bool
-	rot     bool // which only an early publish lets through to the bootable stage
+	rot     bool // which only a trusting early publish lets through to the bootable stage
 	began   time.Duration
 	guest   *guest
 	reading sync.WaitGroup

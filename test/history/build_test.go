@@ -61,6 +61,7 @@ var (
 		{"internal/origin/resolve.go", "o.catalog.Touching(q.Name)); err != nil", `o.catalog.Touching(q.Name)); err != nil && planted != "answer-asleep"`},
 		{"internal/origin/originapi/tag.go", "cmp.Or(least, 1)", `map[bool]int{false: cmp.Or(least, 1)}[piece.Plant == "need-all"]`},
 		{"internal/origin/originapi/tag.go", "import (", `import ("swarmboot/internal/image/piece"`},
+		{"internal/upload/upload.go", "u.staged && !options.Early", `u.staged && (!options.Early || options.RereadLater && piece.Plant == "find-unread")`},
 		{"internal/cli/commit.go", "originapi.Nobody", `map[bool]originapi.Audience{false: originapi.Nobody, true: originapi.Everyone}[piece.Plant == "show-commit"]`},
 		{"internal/cli/commit.go", "import (", `import ("swarmboot/internal/image/piece"`},
 		{"internal/node/slots/slots.go", "Start(slot)", `Start(map[bool]int{false: slot, true: min(slot, 1)}[piece.Plant == "share-slot"])`},

@@ -74,9 +74,12 @@ func (f *farm) command(c check.Command, input *image, args ...string) (out resul
 func (f *farm) commandUntil(ctx context.Context, signal syscall.Signal, c check.Command, input *image, args ...string) (out result, exit int) {
 	args = slices.Concat([]string{c.Verb, "--json"}, args)
 	cmd := f.desk.Command(ctx, args...)
-	if input != nil && input.deep {
+	switch {
+	case input != nil && input.deep:
 		cmd = f.plantedCommand(ctx, args, "PLANT=small-pages")
-	} else if f.plant == "need-all" {
+	case f.trusting:
+		cmd = f.plantedCommand(ctx, args, "PLANT=find-unread")
+	case f.plant == "need-all":
 		cmd = f.plantedCommand(ctx, args, "PLANT="+f.plant)
 	}
 	if input != nil {

@@ -64,6 +64,7 @@ type setup struct {
 	bin, planted string
 	plant        string // the planted bug, if any
 	falseData    bool   // the origins lie about the images' data, from start to end
+	trusting     bool   // an early publish binds its name before the origins have read the reused pieces, as that of 0.5.0 does
 	twin         bool   // a clone takes its original's ID
 	grace        bool   // gc has its default grace. Otherwise it has none, so that the trash hides no mistake.
 	network      bool   // namespaces, for rates, cuts and crawls
