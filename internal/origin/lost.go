@@ -44,4 +44,3 @@ func (o *Origin) lostLogProblem() error {
 	}
 	return nil
 }
-

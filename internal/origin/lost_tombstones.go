@@ -7,19 +7,20 @@ import (
 	"slices"
 
 	"swarmboot/internal/image/store"
-	"swarmboot/internal/platform/vfs"
+	"swarmboot/internal/platform/statefile"
 )
 
 // The tombstones of a log that this member has left are never proposed, since the operator may have given its changes up. Nor are they
 // deleted until a majority has confirmed a log without them, since the one that it has taken meanwhile may only be behind.
 
-// doubtFile is in the store while it may have such tombstones beside a log that lacks them.
-const doubtFile = "tombstones-in-doubt"
+// doubtFile is in the store while it may have such tombstones beside a log that lacks them. Only its presence counts.
+const doubtFile = "tombstones-in-doubt.json"
 
 // recallLostRemovals takes the store's tombstones at the start.
 func (o *Origin) recallLostRemovals(tombstones []string, logIsLost bool) {
 	if _, err := o.disk.Stat(filepath.Join(o.dir, doubtFile)); logIsLost || err == nil {
 		o.noteLostRemovals(tombstones)
+		o.farm.hasLostTombstones.CompareAndSwap(false, err == nil) // so that a file which has outlived them is deleted too
 	}
 }
 
@@ -43,7 +44,7 @@ func (o *Origin) markLostTombstones() error {
 	if o.farm.doubtIsSaved || !o.farm.hasLostTombstones.Load() {
 		return nil
 	}
-	err := o.withRoom(func() error { return vfs.ReplaceFile(o.disk, filepath.Join(o.dir, doubtFile), nil, 0o644) })
+	err := o.withRoom(func() error { return statefile.Write(o.disk, filepath.Join(o.dir, doubtFile), 1, struct{}{}) })
 	o.farm.doubtIsSaved = err == nil
 	return err
 }

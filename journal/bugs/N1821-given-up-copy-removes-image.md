@@ -16,7 +16,7 @@ An origin proposes the tombstones that the log lacks. The fix of [X193](X193-oth
 
 A folder that has had a log, and starts without one, proposes none of its tombstones. They still count if it founds a new log.
 
-At first only memory knew which those were, so after a kill the next run found them beside the farm's log, and proposed them. The origin now deletes them before it saves a log that lacks their removals.
+At first only memory knew which those were, so after a kill the next run found them beside the farm's log, and proposed them. The origin then deleted them before it saved a log that lacked their removals, which caused [N2530](N2530-lagging-witness-undoes-removal.md). It now saves that they are in doubt.
 
 ## Cost
 

@@ -28,6 +28,6 @@ after a power loss. With that mended, the third run had 37 power losses of hosts
 ## Leads
 
 - An origin with a damaged log does delete a tombstone when it takes a lagging witness's log. Until the other origin is back, a new host attaches the
-  removed name, and `export` writes it. Both warn, and `--confirmed` refuses, so this is within promise 7's first exception.
+  removed name, and `export` writes it. Both warn, and `--confirmed` refuses, so this is within promise 7's first exception. It is fixed as [N2530](../bugs/N2530-lagging-witness-undoes-removal.md).
 - The fixes of N2231, N2234 and N2270 to N2273 were only read, as were the history check's new scenes. That showed no mistake.
 - The count that `images` gives just after the repeat of a killed `--early` publish was not looked at.
