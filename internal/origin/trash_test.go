@@ -86,6 +86,43 @@ func (r *rig) comeBack(h *host, disk vfs.FS) *host {
 	return back
 }
 
+// Any member that restarts may be on a snapshot, whose lost history had the same bytes under a disk.
+func TestWhichRestartsKeepALaterImageInTheTrash(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	for name, c := range map[string]struct {
+		origins, witnesses int
+		together           [][]int // the members that restart at once, in turn
+		counts             bool
+	}{
+		"a lone origin's":       {1, 0, [][]int{{0}}, true},
+		"a pair's":              {2, 0, [][]int{{0, 1}}, true},
+		"a pair's, in turn":     {2, 0, [][]int{{0}, {1}}, false},
+		"two of three members'": {2, 1, [][]int{{0, 1}}, true},
+		"every member's":        {2, 1, [][]int{{0, 1, 2}}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newFarm(t, c.origins, c.witnesses)
+			r.publish("before", numbered(1))
+			for _, group := range c.together {
+				r.settle()
+				for _, i := range group {
+					r.members()[i].stop()
+				}
+				r.start()
+			}
+			after := r.publish("after", numbered(2))
+			must.Pass(t, r.remove("after"))
+			if c.counts {
+				r.wantOnlyTheGraceToKeep(after)
+			} else {
+				r.wantFreed(after)
+			}
+		})
+	}
+}
+
 func TestWhichRestartsKeepAnImageInTheTrash(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {

@@ -66,14 +66,14 @@ func TestAnOriginsRestartKeepsAnImageForTheGrace(t *testing.T) {
 	must.Do(f.Arrive(ledgerOn(crashfs.New(1), "h:1").Statement()))
 	f.now = f.now.Add(30 * day)
 	f.restart()
-	f.do(binding("later"))
+	f.do(binding("later")) // N1788: the restart may have been a restore, whose lost history had this image too
 	f.do(removal("rc", "later"))
-	f.expectFreed(DefaultGrace, "later")
+	f.expectFreed(DefaultGrace)
 	f.now = f.now.Add(DefaultGrace - time.Second)
 	f.expectFreed(DefaultGrace)
 	f.restart() // after the release, so it counts no more
 	f.now = f.now.Add(time.Second)
-	f.expectFreed(DefaultGrace, "rc")
+	f.expectFreed(DefaultGrace, "rc", "later")
 }
 
 func TestAClaimUndoesARelease(t *testing.T) {
