@@ -52,7 +52,9 @@ func (o *Origin) forget(r *http.Request, gone originapi.Forgetting) (was origina
 		was.Host = o.unlist(gone.Addr)
 		return was, nil
 	}
-	return was, o.forgetMember(r.Context(), gone)
+	err = o.forgetMember(r.Context(), gone)
+	was.HistoryLost = o.catalog.CheckHistory() != nil
+	return was, err
 }
 
 func (o *Origin) isMember(addr string) bool {

@@ -97,7 +97,7 @@ func (o *Origin) join(config Config) error {
 			o.catalog.Audit(o.auditEntry) // an earlier run has logged the entries that were on the disk
 			return encoded
 		},
-		Found: catalog.Found, Inherit: catalog.Inherit, Call: o.callCouncil,
+		Found: catalog.Found, Outvoted: catalog.Outvoted, Inherit: catalog.Inherit, Call: o.callCouncil,
 	})
 	if err != nil {
 		return err

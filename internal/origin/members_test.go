@@ -1,12 +1,15 @@
 package origin
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/council"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
@@ -234,6 +237,7 @@ func TestTheLastOfThreeMakesChangesOnceOneIsForgottenByForce(t *testing.T) {
 	r.origins[0].start()
 	operator := r.client(keys.Publisher, r.origins[0])
 	must.Get(operator.Forget(ctx, r.origins[1].addr, true))
+	must.Pass(t, operator.Pardon(ctx))
 	r.wantTag("latest", "rc1")
 	_, _, err := uploadTagged(ctx, operator, 0, "rc2", numbered(2), "latest")
 	must.Pass(t, err)
@@ -241,11 +245,10 @@ func TestTheLastOfThreeMakesChangesOnceOneIsForgottenByForce(t *testing.T) {
 	r.wantTag("latest", "rc2")
 }
 
-func TestAChangeThatOnlyForgottenMembersHadIsKeptAndStopsTheFarmWhenTheyReturn(t *testing.T) {
-	slow.Test(t)
-	t.Parallel()
+// outvotedSurvivor returns a farm in which the first origin has been forced to go on alone, and has missed the rollback of "latest" to good.
+func outvotedSurvivor(t *testing.T) (r *rig, last, other *site) {
 	r, ctx := newFarm(t, 2, 1), t.Context()
-	last, other := r.origins[0], r.origins[1]
+	last, other = r.origins[0], r.origins[1]
 	r.publish("good", numbered(1))
 	r.publishTagged("bad", numbered(2), "latest")
 	must.Pass(t, last.farm.Rewrite(ctx))
@@ -253,11 +256,47 @@ func TestAChangeThatOnlyForgottenMembersHadIsKeptAndStopsTheFarmWhenTheyReturn(t
 	must.Pass(t, r.tagLatest("good", 0), other.farm.Rewrite(ctx))
 	r.stop()
 	last.startOn(lagging)
-	must.Get(r.client(keys.Publisher, last).Forget(ctx, other.addr, true))
+	if was := must.Get(r.client(keys.Publisher, last).Forget(ctx, other.addr, true)); !was.HistoryLost {
+		t.Fatalf("forget gives %+v", was)
+	}
+	return r, last, other
+}
+
+func TestAChangeThatOnlyForgottenMembersHadReturnsWithThem(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	r, last, _ := outvotedSurvivor(t)
+	last.stop()
+	last.peers = nil
+	last.start()
+	eventually(t, "it refuses the tag after a restart too", func() bool {
+		_, err := last.lookUpConfirmed(t.Context(), originapi.Confirmation{Name: "latest"}, tagTimeout)
+		return errors.Is(err, catalog.ErrHistoryLost)
+	})
+	last.stop()
+	r.listPeers()
+	r.start()
+	r.wantTag("latest", "good")
+}
+
+func TestAChangeThatOnlyForgottenMembersHadIsKeptAsideOnceItsLossIsAccepted(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	r, last, other := outvotedSurvivor(t)
+	must.Pass(t, r.client(keys.Publisher, last).Pardon(t.Context()))
 	last.order(catalog.Command{Tag: &catalog.Tagging{Tag: "beta", Image: catalog.Ref{Name: "bad"}}})
 	r.start()
-	eventually(t, "the log has the loss", func() bool { return last.catalog.CheckHistory() != nil })
-	wantWords(t, other.lostLogProblem(), "tag good latest")
+	eventually(t, "the other origin has set its log aside", func() bool {
+		folders, _ := other.disk.ReadDir("/store/lost-logs")
+		for _, folder := range folders {
+			kept := catalog.New(time.Now)
+			if _, _, err := council.Load(other.disk, "/store/lost-logs/"+folder.Name(), kept); err == nil {
+				return kept.Beyond(last.catalog) == "tag good latest"
+			}
+		}
+		return false
+	})
+	r.wantTag("beta", "bad")
 }
 
 // copiesOfALoneStore returns a farm that is off, in which two origins have each run alone on a copy of one store.

@@ -186,6 +186,7 @@ func TestAFarmThatHasLostTwoOfThreeGoesOnOnceBothAreForgotten(t *testing.T) {
 					t.Fatal(was, err)
 				}
 			}
+			must.Pass(t, r.client(keys.Publisher).Pardon(t.Context()))
 			r.publishTagged("rc2", numbered(2), "latest")
 			r.emptyTrash()
 			r.wantTag("latest", "rc2")

@@ -1,4 +1,4 @@
-# N2200: forget --force gives up the changes that the survivor has missed (open)
+# N2200: after forget --force, a tag goes back to before a change that the survivor has missed
 
 ## Who found it
 
@@ -8,24 +8,34 @@ A model, tracing a chance failure of `TestTheLastOfThreeMakesChangesOnceOneIsFor
 
 The test moved a tag, cut the power of all three members, and had one go on alone. When the others returned, the farm said that its log had lost changes.
 That happened in 133 of 904 runs, with 24 at once on three cores. In each, the others had set aside a log with the tag's move.
+Until they returned, or a host showed its receipt, the survivor confirmed the earlier image.
 
 ## Cause
 
-Two of three members confirm a change, and the survivor was the third. So the change was really lost, and the farm was right to say so.
-The test was wrong. It now has the survivor save the move first, and also checks the tag straight after `forget`.
+Two of three members confirm a change, and the survivor was the third. Its disk is the same whether or not the others made one, and `--force` had it
+go on as if they had not.
 
-Until the others return, or a host shows its receipt, the survivor confirms the earlier image. The manual did not say that. The runbook, the flag's help and both errors that suggest `--force` now do
-([N2271](N2271-detachs-setting-forces-forget.md)).
+## Fix
 
-## Why it stays
+The survivor cannot know what it has missed, but it knows whether it can have missed anything: the silent voters are a majority, before or after some uncommitted entry.
+The era that `--force` begins then has lost history in its first state, so no crash can come between the two. The farm refuses tags and changes, as after a restore, and `forget` says so.
 
-A farm with a witness must make changes while any one member is off. That member's disk is the same whether or not the others made one, and `--force` tells it to go on from that disk alone.
+It makes no change meanwhile. So if a member returns with a later log, that log wins, and nothing is lost. Otherwise the operator accepts the loss with `forget --lost-history`.
+No fix can bring back a change whose every copy is gone, and a tag may then go back, by promise 7's second exception.
 
-## Tried and dropped
-
-Neither was built. Having each change wait for every member that is up closes only the test's window of milliseconds, and lets one hung disk delay every change.
-Asking for `forget --lost-history` after `--force` asks for the same word twice, and brings nothing back.
+The survivor of a pair has every change, and goes on at once.
 
 ## Test
 
-`n2200-force-gives-up-what-the-survivor-missed.sh` shows it. `TestAChangeThatOnlyForgottenMembersHadIsKeptAndStopsTheFarmWhenTheyReturn` checks that the change is kept and named once they are back.
+`fixed/n2200-force-gives-up-what-the-survivor-missed.sh` failed without the fix. `TestAChangeThatOnlyForgottenMembersHadReturnsWithThem` also restarts the survivor, and
+`TestAChangeThatOnlyForgottenMembersHadIsKeptAsideOnceItsLossIsAccepted` covers the other way out. Two tests of the last of three members now accept the loss first.
+
+## Cost
+
+Forgetting a majority takes one more command, even if the survivor has missed nothing. Until then names boot as unconfirmed, and tags fail.
+
+## Tried and dropped
+
+- At first only the manual and the errors told of the loss ([N2271](N2271-detachs-setting-forces-forget.md)), since `--lost-history` seemed to ask for the same word twice. It does not.
+  `--force` says that members are off, which may be for an hour, and a survivor that takes changes at once turns that into a loss.
+- Having each change wait for every member that is up was not built. It closes only a window of milliseconds, and lets one hung disk delay every change.

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -30,7 +31,7 @@ type History struct {
 	Dated     uint64  `json:"dated,omitempty"` // the time of the latest change, in Unix milliseconds
 	// Pardons rises each time that the operator accepts a loss, which voids the receipts from before.
 	Pardons uint64 `json:"pardons,omitempty"`
-	// Lost is set from when the log is found to lack a change until the operator accepts that.
+	// Lost is set from when the log is found to lack a change, or is forced to go on without a majority, until the operator accepts that.
 	Lost *Receipt `json:"lost,omitempty"`
 }
 
@@ -115,8 +116,20 @@ func (h History) misses(p Point) bool {
 }
 
 // ErrHistoryLost is the refusal of tags and changes by a farm whose log lacks a change that it once made.
-var ErrHistoryLost = retry.Later(errors.New("the farm refuses tags and changes, since its log has lost changes, as when every member is restored from a backup: " +
+var ErrHistoryLost = retry.Later(errors.New("the farm refuses tags and changes, since its log has lost changes, or may have, " +
+	"as when every member is restored from a backup, or a majority is forgotten by force: " +
 	"start a member on a newer copy, or accept the loss with `swarmboot forget --lost-history`, and then check every tag"))
+
+// Outvoted returns the snapshot from which a farm goes on without most of its voters. Only they can know whether it has every change, so
+// its history counts as lost. Until the operator accepts that, it makes no change, and a later log of theirs can still replace it.
+func Outvoted(snapshot []byte) ([]byte, error) {
+	s := newState()
+	if err := json.Unmarshal(snapshot, s); err != nil {
+		return nil, err
+	}
+	s.History.Lost = cmp.Or(s.History.Lost, &Receipt{Farm: s.Farm, Pardons: s.History.Pardons})
+	return json.Marshal(s)
+}
 
 // Receipt is an origin's signed word that the farm has reached a point. Hosts keep the latest, and show it to every origin.
 type Receipt struct {

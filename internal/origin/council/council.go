@@ -58,6 +58,8 @@ type Config struct {
 	Format int
 	// NewMachine returns an empty one, on which another member's log is tried.
 	NewMachine func() Machine
+	// Outvoted returns the snapshot of a log that is forced to go on without a majority, which may have made changes. It may be nil.
+	Outvoted func(snapshot []byte) ([]byte, error)
 	// Inherit returns the snapshot of a log that has won after a restore, with what must be kept of the other. It may be nil.
 	Inherit func(own, outranked []byte, forgotten func(addr string) bool) ([]byte, error)
 	// Shown is told of a change that some member has made, and that Machine lacks. It is called as Machine is.
@@ -115,7 +117,7 @@ func Open(config Config) (*Council, error) {
 	}
 	c.member, err = member.Start(member.Config{
 		Peers: config.Peers, Machine: config.Machine, Format: config.Format, NewMachine: config.NewMachine, Shown: config.Shown,
-		Seed: config.Seed, Found: config.Found, Inherit: config.Inherit, Logger: config.Log,
+		Seed: config.Seed, Found: config.Found, Outvoted: config.Outvoted, Inherit: config.Inherit, Logger: config.Log,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Tail: tailEntries, Timeout: timeout,
 	}, saved, damage)
 	if err != nil {

@@ -90,6 +90,8 @@ type Forgetting struct {
 type Forgotten struct {
 	Host   bool `json:"host"`
 	Origin bool `json:"origin"` // or a witness
+	// HistoryLost says that the farm refuses tags and changes until the operator accepts their loss.
+	HistoryLost bool `json:"history_lost,omitempty"`
 }
 
 // Forget tells the farm that a member, or the hosts that are down and have an address or an ID, are gone for good.
@@ -108,7 +110,7 @@ func (c *Client) Forget(ctx context.Context, who string, force bool) (all Forgot
 		return all, err
 	}
 	again, _, err := q.forget(ctx, who, force)
-	return Forgotten{all.Host || again.Host, again.Origin}, err
+	return Forgotten{all.Host || again.Host, again.Origin, again.HistoryLost}, err
 }
 
 func (q Quorum) forget(ctx context.Context, who string, force bool) (all Forgotten, logged bool, err error) {
@@ -127,7 +129,7 @@ func (q Quorum) forget(ctx context.Context, who string, force bool) (all Forgott
 		}
 		var was Forgotten
 		was, err = call[Forgotten](ctx, q.Client, origin, PathForget, forgetting)
-		all = Forgotten{all.Host || was.Host, all.Origin || was.Origin}
+		all = Forgotten{all.Host || was.Host, all.Origin || was.Origin, all.HistoryLost || was.HistoryLost}
 	}
 	return all, len(gone) > 0 || all.Origin, err
 }

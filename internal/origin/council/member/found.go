@@ -3,6 +3,7 @@ package member
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -131,6 +132,22 @@ func (m *Member) considerForcing(better []answer) {
 	}
 }
 
+// mayHaveBeenOutvoted reports whether the silent voters could have made a change by themselves, before or after any uncommitted entry.
+func (m *Member) mayHaveBeenOutvoted() bool {
+	silent, trial := m.silentVoters(), State{Seats: maps.Clone(m.state.Seats)}
+	isSilent := func(id uint64) bool { return slices.Contains(silent, trial.Seats[id].Addr) }
+	for _, entry := range m.uncommitted() {
+		if trial.majority(isSilent) {
+			return true
+		} else if change := entry.Change; change != nil && change.Seat != nil {
+			trial.Seats[change.ID] = *change.Seat
+		} else if change != nil {
+			delete(trial.Seats, change.ID)
+		}
+	}
+	return trial.majority(isSilent)
+}
+
 // ownAddr returns an address at which others have reached it, by preference one that its peers list too.
 func (m *Member) ownAddr() string {
 	for _, addr := range slices.Concat(m.peers, m.called) {
@@ -155,6 +172,7 @@ func (m *Member) found(others []answer, forget map[string]string) bool {
 	if len(others) > 0 && self == "" || m.damagedFounder() || len(others) > 0 && m.now < m.foundAt {
 		return false
 	}
+	outvoted := forget != nil && !m.state.lone() && m.mayHaveBeenOutvoted()
 	if m.seated == nil { // Any of these entries may have been committed.
 		m.commitTo(m.log.lastIndex())
 	}
@@ -182,6 +200,9 @@ func (m *Member) found(others []answer, forget map[string]string) bool {
 	err := m.checkCopies(others)
 	if err == nil && (!m.log.exists() || m.state.lone() && len(others) > 0) {
 		base.Machine, err = m.config.Found(base.Machine, seeds)
+	}
+	if err == nil && outvoted && m.config.Outvoted != nil {
+		base.Machine, err = m.config.Outvoted(base.Machine)
 	}
 	if err == nil {
 		err = m.take(Log{Base: base, Term: base.Term, Commit: base.Index})

@@ -24,6 +24,7 @@ type Config struct {
 	Shown      func(mark string)
 	Seed       func() []byte
 	Found      func(previous []byte, seeds map[string][]byte) ([]byte, error)
+	Outvoted   func(snapshot []byte) ([]byte, error)
 	Inherit    func(own, outranked []byte, forgotten func(addr string) bool) ([]byte, error)
 	Logger     *slog.Logger
 	Rand       *rand.Rand
