@@ -21,7 +21,7 @@ The survivor cannot know what it has missed, but it knows whether it can have mi
 The era that `--force` begins then has lost history in its first state, so no crash can come between the two. The farm refuses tags and changes, as after a restore, and `forget` says so.
 
 It makes no change meanwhile. So if a member returns with a later log, that log wins, and nothing is lost. Otherwise the operator accepts the loss with `forget --lost-history`.
-No fix can bring back a change whose every copy is gone, and a tag may then go back, by promise 7's second exception.
+A tag can go back only after that word, as after a restore. No fix can bring back a change whose every copy is gone.
 
 The survivor of a pair has every change, and goes on at once.
 
