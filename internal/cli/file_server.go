@@ -151,6 +151,19 @@ func (c *serveFilesCommand) Resign(ctx context.Context, socket string) error {
 	return unlessUnknown(err)
 }
 
+// TooOld implements diskpath.Node. It waits for the node only on a guest's behalf, since the server asks again for itself.
+func (c *serveFilesCommand) TooOld(ctx context.Context, since uint64) (tooOld bool) {
+	ask := func(ctx context.Context) (err error) {
+		tooOld, err = c.node().TooOld(ctx, nodeapi.TooOld{VM: c.VM, Socket: c.Files[0].Socket, Since: since})
+		return err
+	}
+	if since == 0 {
+		return ask(ctx) == nil && tooOld
+	}
+	c.patiently(ctx, ask)
+	return tooOld
+}
+
 func unlessUnknown(err error) error {
 	if errors.Is(err, nodeapi.UnknownCall) {
 		return nil

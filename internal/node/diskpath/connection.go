@@ -46,6 +46,11 @@ func newConnection(ctx context.Context, f File, setPipeline func(*nbd.Pipeline))
 func (c *connection) isOpen() bool   { return c.opens.Load() > 0 }
 func (c *connection) isCutOff() bool { return c.cutOff.Load() }
 
+func (c *connection) isDialling() bool {
+	client, _ := c.current()
+	return client == nil && (c.isOpen() || c.isCutOff())
+}
+
 func (c *connection) countOpens(change int64) {
 	c.opens.Add(change)
 	c.wake()
@@ -62,8 +67,9 @@ func (c *connection) wake() {
 // as a user until that has come back and hung up.
 //
 // The node knows nothing of a killed server's successor until that has connected, and may meanwhile serve the disk without writes
-// that the guest counts on. So a file that is open from the start needs a check if the first dial fails, which ends ctx in doubt.
-func (c *connection) maintain(ctx context.Context, takenOver bool, check func()) {
+// that the guest counts on. Nor does it know how old that guest is.
+// So a file that is open from the start needs a check, which hears whether a dial has failed, and ends ctx in doubt.
+func (c *connection) maintain(ctx context.Context, takenOver bool, check func(missedNode bool)) {
 	unsure := false
 	for ctx.Err() == nil {
 		if !c.isOpen() && !c.isCutOff() {
@@ -76,8 +82,8 @@ func (c *connection) maintain(ctx context.Context, takenOver bool, check func())
 			retry.Sleep(ctx, redialEvery)
 			continue
 		}
-		if unsure {
-			check()
+		if takenOver {
+			check(unsure)
 		}
 		if ctx.Err() != nil {
 			client.Close()

@@ -116,6 +116,9 @@ func (f *file) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.
 	if status.Ok() {
 		status = f.node.do(in.Unique, func(*nbd.Client) error { return nil })
 	}
+	if status.Ok() {
+		status = fuse.ToStatus(f.handles.noteReturn(out.Fh))
+	}
 	if !status.Ok() {
 		f.Release(nil, &fuse.ReleaseIn{Fh: out.Fh})
 	}

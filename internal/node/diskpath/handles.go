@@ -52,9 +52,10 @@ type handle struct {
 	Opener user
 	Saw    user // who has been the writer while it was open
 	Wrote  bool
-	Access uint8 // its O_ACCMODE
-	Mixed  bool  // its mappings may have the stores of several processes
-	_      [21]byte
+	Access uint8  // its O_ACCMODE
+	Mixed  bool   // its mappings may have the stores of several processes
+	Since  uint64 // when its open returned, in the host's ticks; 0 until then
+	_      [13]byte
 }
 
 // holds reports whether it is one of the writer's.
@@ -120,6 +121,31 @@ func (all *handles) open(id uint64, opener user, access uint8, mayBeBeside func(
 	}
 	err := all.set(all.find(0), h)
 	return err == nil, err
+}
+
+// noteReturn comes before an open returns, after which its process may count on the disk as it is.
+func (all *handles) noteReturn(id uint64) error {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	row := all.find(id)
+	if row < 0 {
+		return os.ErrClosed
+	}
+	h := all.rows[row]
+	h.Since = process.Now().Ticks
+	return all.set(row, h)
+}
+
+// usedSince is the earliest Since, or 0 if no open has returned.
+func (all *handles) usedSince() (first uint64) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, h := range all.rows {
+		if h.Since != 0 && (first == 0 || h.Since < first) {
+			first = h.Since
+		}
+	}
+	return first
 }
 
 // release can be repeated.

@@ -75,8 +75,8 @@ func newRelay(ctx context.Context, m mounted, node Node, giveUp func()) (*relay,
 		MaxWrite: maxWrite, MaxBackground: 64, DisableXAttrs: true, ExplicitDataCacheControl: true,
 		ExtraCapabilities: fuse.CAP_ASYNC_DIO | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
 	})
-	go r.node.maintain(ctx, open > 0, func() {
-		if !node.Whole(ctx) {
+	go r.node.maintain(ctx, open > 0, func(missedNode bool) {
+		if since := handles.usedSince(); missedNode && !node.Whole(ctx) || since != 0 && node.TooOld(ctx, since) {
 			giveUp()
 		}
 	})
@@ -86,6 +86,8 @@ func newRelay(ctx context.Context, m mounted, node Node, giveUp func()) (*relay,
 	go r.releaseKilled(ctx)
 	return r, unix.SetNonblock(r.device, true)
 }
+
+func (r *relay) hasGuest() bool { return r.handles.usedSince() != 0 }
 
 // releaseKilled lets killed processes die, whatever the node does.
 func (r *relay) releaseKilled(ctx context.Context) {

@@ -84,6 +84,8 @@ type Node interface {
 	Release(context.Context, nodeapi.Lease) error
 	// Resign says that nobody can write through the file of that socket's disk.
 	Resign(ctx context.Context, socket string) error
+	// TooOld reports whether the disk's folder is a copy that the node keeps from a guest of that tick, or with 0 from this process.
+	TooOld(ctx context.Context, since uint64) bool
 	// Whole reports whether the node vouches that the disk has every write that it has acknowledged.
 	Whole(context.Context) bool
 }
@@ -104,6 +106,7 @@ func Serve(ctx context.Context, files []File, node Node, holder func() *exec.Cmd
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var all []mounted
+	var relays []*relay
 	var connections []*connection
 	var running sync.WaitGroup
 	for n, f := range files {
@@ -114,13 +117,17 @@ func Serve(ctx context.Context, files []File, node Node, holder func() *exec.Cmd
 		if err != nil {
 			return err
 		}
-		connections = append(connections, r.node)
+		relays, connections = append(relays, r), append(connections, r.node)
 		running.Go(r.run)
 	}
 	go func() { running.Wait(); cancel() }()
 	go replaceHolder(ctx, all, holder)
 	for retry.Sleep(ctx, watchEvery) {
 		if !isGone(files[0].Socket) {
+			// The node would admit the next server, which can take over unless a guest counts on the disk as it was.
+			if slices.ContainsFunc(connections, (*connection).isDialling) && node.TooOld(ctx, 0) && !slices.ContainsFunc(relays, (*relay).hasGuest) {
+				syscall.Exit(0) // a return would end ctx, and so fail the opens that wait
+			}
 			continue
 		}
 		fate := node.Fate(ctx)

@@ -1,6 +1,7 @@
 package disks
 
 import (
+	"cmp"
 	"context"
 	"path/filepath"
 
@@ -45,6 +46,14 @@ func (t *Table) Resign(ctx context.Context, r nodeapi.Resign) (none struct{}, _ 
 		v.clients.Resign(ctx, nodeapi.CallerOf(ctx).Process, slot)
 	}
 	return none, err
+}
+
+// TooOld implements nodeapi.Node. A process whose start is hidden would have no better luck after a restart.
+func (t *Table) TooOld(ctx context.Context, q nodeapi.TooOld) (bool, error) {
+	v, _, err := t.servedAt(ctx, q.VM, q.Socket)
+	caller := nodeapi.CallerOf(ctx).Process
+	caller.Start = cmp.Or(q.Since, caller.Start)
+	return err == nil && v.continuity != nil && caller.Start != 0 && v.continuity.checkFence(v.record, caller) != nil, err
 }
 
 // recalling returns what a change to a disk waits for.

@@ -33,6 +33,7 @@ type Node interface {
 	FileFailed(context.Context, FileFailure) (Disk, error)
 	Lease(context.Context, Lease) (recalled <-chan struct{}, _ error)
 	Resign(context.Context, Resign) (struct{}, error)
+	TooOld(context.Context, TooOld) (bool, error)
 	Release(context.Context, Lease) (struct{}, error)
 	Detach(context.Context, Detach) (Detached, error)
 	GivenUp(ctx context.Context, id string) (bool, error)

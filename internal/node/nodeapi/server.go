@@ -59,6 +59,7 @@ func handler(n Node) http.Handler {
 	mux.Handle("POST /"+protocol+"/lease", serveLease(n))
 	mux.Handle("POST /"+protocol+"/release", command(n.Release))
 	mux.Handle("POST /"+protocol+"/resign", command(n.Resign))
+	mux.Handle("POST /"+protocol+"/too-old", command(n.TooOld))
 	handle("POST", "detach", command(func(ctx context.Context, d detachRequest) (Detached, error) {
 		if d.ID != nil && (strict.Unmarshal(d.ID, &d.Detach.ID) != nil || d.Detach.ID == "") {
 			return Detached{}, BadRequest.Errorf("the id is empty or not a string: give one, or leave it out to detach whichever disk the VM has")
