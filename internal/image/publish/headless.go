@@ -101,7 +101,7 @@ func firstPart(ctx context.Context, l *layer) string {
 		starts = []string{"aa"}
 	}
 	for _, start := range starts {
-		if info, err := os.Stat(stem + start); start < counter && err == nil && info.Mode().IsRegular() && info.Size() >= l.file.size && mayGoOn(ctx, stem+start, info.Size()) {
+		if info, err := os.Stat(stem + start); start < counter && err == nil && info.Mode().IsRegular() && info.Size() >= l.file.size && mayGoOn(ctx, stem+start, info.Size(), l.file.size) {
 			return stem + start
 		}
 	}
@@ -109,7 +109,8 @@ func firstPart(ctx context.Context, l *layer) string {
 }
 
 // mayGoOn reports whether a file starts a container that is not known to end in it, or a disk that is longer than the file.
-func mayGoOn(ctx context.Context, path string, size int64) bool {
+// A container can be whole before its end, so one that is exactly as long as the later file counts as cut.
+func mayGoOn(ctx context.Context, path string, size, laterSize int64) bool {
 	file, err := os.Open(path)
 	if err != nil {
 		return false
@@ -120,7 +121,7 @@ func mayGoOn(ctx context.Context, path string, size int64) bool {
 		return stated > float64(size)
 	}
 	k := identify(head, nil, -1)
-	return k != nil && k.matches != nil && !isWhole(ctx, Config{Path: path, Format: k.format, ownDataOnly: true})
+	return k != nil && k.matches != nil && (size == laterSize || !isWhole(ctx, Config{Path: path, Format: k.format, ownDataOnly: true}))
 }
 
 // isWhole reports whether all of a disk can be read from one file. Names such as web01 and web02 are those of separate images as often as of parts.
@@ -130,6 +131,9 @@ func isWhole(ctx context.Context, source Config) bool {
 		return false
 	}
 	defer in.close()
+	if q, ok := in.disk.(*qcow2Disk); ok && q.usesCluster(q.file, (q.file.size+q.cluster-1)/q.cluster) { // as a snapshot's, past the file's end
+		return false
+	}
 	buffer := make([]byte, chunkBytes)
 	if in.stream != nil {
 		for last := false; !last && err == nil; {
