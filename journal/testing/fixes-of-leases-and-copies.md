@@ -16,7 +16,7 @@ It also fixed most of its finds, so no other tester has tried the fixes of N2460
 ## What held
 
 - Writers took turns through the socket, `pwrite`, asynchronous direct writes and a mapping. Four readers used mappings, `sendfile` and `pread`, and
-  checked each read against the last write that had returned. Nine runs had about 50,000 writes, 24 million reads and 124 kills, stops or pauses of the
+  checked each read against the last write that had returned. Nine runs had about 50,000 writes, 22 million reads and 124 kills, stops or pauses of the
   node, the server or the holder. No read was old, and no writer was refused.
 - 204 jobs with `--file` and `--commit` ran under 87 such kills and restarts. All passed, each image was right, and no mount or process stayed.
 - Three upgrades from 0.5.0, with two more restarts each: a QEMU client, files of both releases and jobs of both went on, and lost nothing.
