@@ -116,7 +116,8 @@ func mayHave(device string, file fs.FileInfo) bool {
 	if err == nil {
 		defer node.Close()
 		var status *unix.LoopInfo64
-		if status, err = unix.IoctlLoopGetStatus64(int(node.Fd())); err == nil {
+		status, err = unix.IoctlLoopGetStatus64(int(node.Fd()))
+		if err == nil {
 			stat := file.Sys().(*syscall.Stat_t)
 			return status.Device == stat.Dev && status.Inode == stat.Ino
 		}
