@@ -148,7 +148,7 @@ func TestStopInterruptsWaitingWork(t *testing.T) {
 
 func TestAQuietBootIsTimedAndHandedIn(t *testing.T) {
 	f := newFarm(t)
-	h := f.newHost(func(c *Config) { c.Quiet = 100 * time.Millisecond })
+	h := f.newHost(func(c *Config) { c.Quiet, c.BackgroundRate = 100*time.Millisecond, 1 }) // placement must not get ahead of the guest
 	h.attach("unused", "rc")
 	f.expect(h.attach("vm", "rc"), f.image)
 	eventually(t, "the image has a profile", func() bool { return must.Get(h.Warm(t.Context(), nodeapi.Warm{Image: "rc"})).Profiled })
