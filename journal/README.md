@@ -77,7 +77,7 @@ Entries name releases by commit or by order:
 | [early-fetch](early-fetch.md) | Hosts fetch a release while it is being published. | The idea does. [filling-hosts](filling-hosts.md) replaced the mechanism. |
 | [filling-hosts](filling-hosts.md) | One placer fills hosts with whole images, and the origins tell it when to wait. | Yes. [earning-placement](earning-placement.md) says which images. |
 | [earning-placement](earning-placement.md) | A host places the line of releases that it follows and images with many jobs, and trickles if the farm is never quiet. | Yes. |
-| [slow-filling](slow-filling.md) | Warming a farm took over twice as long as in 0.4.0, and reading the code gave three suspects. | Open: none has been tested. |
+| [slow-filling](slow-filling.md) | Warming a farm took over twice as long as in 0.4.0, and reading the code gave three suspects. | Open: it does not show on up to 40 hosts. |
 | [root-shares](root-shares.md) | Every host fetches the pieces of an upload for which it is the root. | Yes. |
 | [commits-stay-put](commits-stay-put.md) | Hosts do not fetch a commit unasked, and "warm" means on the disk. | Yes. |
 

@@ -1,7 +1,7 @@
 # Warming a farm is slower than in 0.4.0
 
 **The cause is not known, and nothing was changed.** This entry comes from reading the two builds. The slowness was not reproduced
-on one machine or in the simulator, and no explanation below has been tested.
+[on one machine](bugs/X149-warming-slower-than-before.md) or in the simulator, and no explanation below has been traced.
 
 ## What was seen
 

@@ -39,3 +39,7 @@ ID differs in each namespace. Syncing every job's disk when the node stops would
 mark and checkpoint may have reached the device without the records before them, and opening does not read those. Serving it would
 turn a refusal at the restart into failed reads later. A proof would read the whole log at each such start, while its guest waits.
 That was weighed and not built, since the disk comes back whole once the node sees `/sys`.
+
+A build that went by the watermark alone was tried later. It passed the script, and refused the disk after a crash of ext4. But it gave old bytes if a run
+with another `/dev/shm` came in between: that run's writes raised another watermark, and the crash took every other trace of them. Reading the whole log would
+not have noticed either, since it was whole as far as it went. Today's node refuses that disk, so the refusal stays.

@@ -30,3 +30,6 @@ None.
 
 A seal for each disk would spare the neighbours of one unnoted reader. It would not help a container, and a folder that takes no
 change usually holds all the disks.
+
+A build that kept the seal in the data folder passed the script, and failed N1130's. A folder that takes no change cannot lose its seal, so the node had to turn
+the reader away, and the disk could not be copied off. A second seal there ends the same way, since both must go before such a reader is served.

@@ -26,3 +26,11 @@ the run hears of no removals, so only an origin can say what a name means.
 ## Cost
 
 None.
+
+## Tried and dropped
+
+A build kept the run's list of known images beside the cache, and went by it when no origin answered. It passed the script. But it also booted a name that had
+been removed, and after the farm was rebuilt it gave the old bytes for a name that now had others. Both came with only a warning. A host hears of such changes
+as long as it is up, whereas this list is as old as the last run. So the refusal stays.
+
+Only `NAME@DIGEST` could be served safely. That would be a new feature, and would not help a job that names its image as the script does.
