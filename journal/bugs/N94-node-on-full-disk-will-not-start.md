@@ -40,3 +40,6 @@ elsewhere fails in the same way. Hard links and renames do work, but the old nod
 The node has nothing to give up either. In the script's case 60 KiB are free, the cache is empty, and all else is guests' records or
 files of one block that it needs. Opening the overlays first, to cut off their torn tails, would free under 2 KiB.
 Mounting something over the sockets' folder would take a privilege that the node does not have.
+
+Two more ways were weighed and not built. Holding a piece of an overlay in memory, while its blocks make room for the sockets, would lose flushed writes to a
+kill in between. Punching out overwritten records frees nothing on a disk whose guest wrote each block once.
