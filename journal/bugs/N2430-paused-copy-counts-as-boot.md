@@ -19,6 +19,8 @@ itself. On a crowded machine the test's reader had paused for a second.
 
 The node remembers the last lull at which the reads were not a sweep from the disk's start, and a copy keeps only that one's time.
 
+A pause of over a minute still ends the boot for good, as it does for any guest, so such a copy keeps its time. It hands in no profile.
+
 The test also relied on there being no pause in the first 512 pieces, where a copy cannot be told from a boot and its reads are handed
 in. The part about the detach now runs with a timer that never fires.
 
