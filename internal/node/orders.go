@@ -63,6 +63,9 @@ func (n *Node) obey(given originapi.WarmOrder) {
 	o := &order{id: given.ID, image: given.Image.Name, cancel: cancel, outcome: originapi.WarmOutcome{State: originapi.WarmPending}}
 	o.asked, o.checked, o.even = given.Check, given.Check, given.Even
 	_ = o.digest.UnmarshalText([]byte(given.Image.Digest)) // if it is malformed, so does the order fail
+	if !o.even && slices.Contains(n.placer.Evened(), o.digest) {
+		n.orders.endEqualDeal(o.digest)
+	}
 	n.placer.SetEven(o.digest, o.even)
 	n.coverAbsentees()
 	o.placed, _, _ = n.placer.Share(o.digest)
@@ -84,6 +87,16 @@ func (n *Node) obey(given originapi.WarmOrder) {
 		}
 		n.origins.ReportNow()
 	})
+}
+
+// endEqualDeal ends an image's orders, which would otherwise be judged by a share that is known not to fit. It needs mu.
+func (all *orders) endEqualDeal(digest piece.Name) {
+	for _, o := range all.list {
+		if o.digest == digest {
+			o.cancel()
+			o.outcome, o.noRoom = originapi.WarmOutcome{State: originapi.WarmFailed, Error: originapi.WarmRedealt}, false
+		}
+	}
 }
 
 // checkAgain reports an order's outcome as it is now. By itself, the cache takes a second to notice a deleted file.

@@ -40,6 +40,8 @@ const (
 	WarmDrained = "the host was drained when the order came"
 	// WarmOutdated is that of a host whose share has been placed since it failed, as when it has shrunk.
 	WarmOutdated = "its share could not be placed at first"
+	// WarmRedealt is that of a host whose equal share has given way to another command's order. That command will ask for equal shares too.
+	WarmRedealt = "another warming of the image has had its shares dealt by speed"
 	// WarmCrowded is that of a host that may succeed once others are back.
 	WarmCrowded = "it cannot hold the shares of the hosts that are down or draining beside its own: start those, or raise --cache-size"
 	// warmUneven is that of a host that has ignored WarmOrder.Even.
@@ -154,7 +156,8 @@ func (c *Client) Warm(ctx context.Context, image store.Record, wait func(Warming
 }
 
 // warm gives a new order if a host has lost what it fetched, is back in service, or has outlived its failure. No host can do that by itself,
-// since none knows whether anybody still waits. It also gives one for equal shares, if any host needs those.
+// since none knows whether anybody still waits. It also gives one for equal shares, if any host needs those, and again whenever another
+// command's first order has undone them.
 func warm(ctx context.Context, image catalog.Ref, wait func(Warming) bool, give func(WarmOrder) (Warming, error)) (Warming, error) {
 	needsAnother := func(failure string) bool {
 		return slices.Contains([]string{WarmLost, WarmDrained, WarmOutdated}, failure)
@@ -166,6 +169,8 @@ func warm(ctx context.Context, image catalog.Ref, wait func(Warming) bool, give 
 			return warming, err
 		case !even && slices.ContainsFunc(slices.Collect(maps.Values(warming.hosts)), func(host WarmOutcome) bool { return host.Even }):
 			even = true
+		case slices.Contains(slices.Collect(maps.Values(warming.Failed)), WarmRedealt):
+			even = true // No host is at fault, so it costs no round.
 		case round < warmRounds && slices.ContainsFunc(slices.Collect(maps.Values(warming.Failed)), needsAnother):
 			round++
 		default:

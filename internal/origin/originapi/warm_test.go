@@ -150,3 +150,17 @@ func TestHostsThatHoldSharesOfDifferentDealsAreNotWarm(t *testing.T) {
 		}
 	}
 }
+
+func TestAWarmingByEqualSharesOutlastsAnyNumberOfOtherWarmings(t *testing.T) {
+	undone := map[string]bool{}
+	got, err := warm(t.Context(), catalog.Ref{}, func(Warming) bool { return true }, func(order WarmOrder) (Warming, error) {
+		host := WarmOutcome{State: WarmDone, Checked: order.Check, Even: true}
+		if order.Even && (undone[order.ID] || len(undone) < 2*warmRounds) {
+			undone[order.ID], host = true, WarmOutcome{State: WarmFailed, Error: WarmRedealt}
+		}
+		return sumUp(order, []outcome[WarmProgress]{{reply: WarmProgress{Settled: true, Hosts: map[string]WarmOutcome{"a": host}}}})
+	})
+	if err != nil || !got.Succeeded() {
+		t.Errorf("got %+v and %v", got, err)
+	}
+}
