@@ -353,16 +353,37 @@ func uploadTagged(ctx context.Context, client *originapi.Client, least int, name
 
 func (r *rig) publishTagged(name string, image []byte, tags ...string) []catalog.Tagged {
 	r.t.Helper()
-	_, u, err := uploadTagged(r.t.Context(), r.client(keys.Publisher), 0, name, image, tags...)
-	must.Pass(r.t, err)
+	_, u := r.publishAndLetGo(name, image, tags...)
 	return u.Tagged()
 }
 
 func (r *rig) publish(name string, image []byte) store.Record {
 	r.t.Helper()
-	record, _, err := uploadToAll(r.t.Context(), r.client(keys.Publisher), name, image)
-	must.Pass(r.t, err)
+	record, _ := r.publishAndLetGo(name, image)
 	return record.Bare() // as hosts get it
+}
+
+// publishAndLetGo also waits for the origins to hear that the publisher has hung up. Until then its leases keep the image, and vouch for it.
+func (r *rig) publishAndLetGo(name string, image []byte, tags ...string) (store.Record, *upload.Upload) {
+	r.t.Helper()
+	others := r.openLeases()
+	record, u, err := uploadTagged(r.t.Context(), r.client(keys.Publisher), 0, name, image, tags...)
+	must.Pass(r.t, err)
+	eventually(r.t, "the publish's leases end", func() bool {
+		return !slices.ContainsFunc(r.openLeases(), func(l *lease) bool { return !slices.Contains(others, l) })
+	})
+	return record, u
+}
+
+func (r *rig) openLeases() (all []*lease) {
+	for _, s := range r.origins {
+		if s.Origin != nil {
+			for _, open := range s.leases.open.Range {
+				all = append(all, open.(*lease))
+			}
+		}
+	}
+	return all
 }
 
 var tinyImage = randomImage(0, 4096)
