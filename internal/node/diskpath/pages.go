@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/moby/sys/mountinfo"
@@ -99,18 +100,26 @@ func (p *pages) giveUpIfClosed() {
 // isClosed reports whether the pages need no drop, since the next open does that.
 func (p *pages) isClosed() bool { return !p.handles.anyOpen() }
 
+// releaseEvery is how often the last release is repeated, since a copy of the node's folder can bring its leases back.
+const releaseEvery = 2 * time.Second
+
 // settle does what giveUp asks for, and repeats it until it succeeds.
 // A read that a retired lease has covered has its page locked, so the kernel waits for it and drops it too.
 func (p *pages) settle(ctx context.Context, node Node) {
+	var last nodeapi.Lease
+	var repeat <-chan time.Time
 	for {
 		select {
 		case <-p.due:
+		case <-repeat:
+			_ = node.Release(ctx, last) // the next one tries again
+			continue
 		case <-ctx.Done():
 			return
 		}
 		p.mu.Lock()
 		p.retire()
-		last := p.next()
+		last, repeat = p.next(), time.Tick(releaseEvery)
 		p.mu.Unlock()
 		for !p.isClosed() && p.drop() != nil {
 			if !retry.Sleep(ctx, watchEvery) {

@@ -28,6 +28,7 @@ func (t *Table) Lease(ctx context.Context, l nodeapi.Lease) (<-chan struct{}, er
 	if _, _, err := t.servedAt(ctx, l.VM, l.Socket); err != nil {
 		return nil, err
 	}
+	defer t.noteLeases(l.VM)
 	return t.leases.Grant(vfs.Retrying(t.guestFiles(), t.dir.VMReserve.DoForGuest), t.leaseFolder(l.VM), l, nodeapi.CallerOf(ctx).Process)
 }
 
@@ -36,7 +37,17 @@ func (t *Table) Release(ctx context.Context, l nodeapi.Lease) (none struct{}, _ 
 	if _, _, err := t.servedAt(ctx, l.VM, l.Socket); err != nil {
 		return none, err
 	}
+	if len(t.leases.In(t.leaseFolder(l.VM))) > 0 { // a server repeats its last release for ever
+		defer t.noteLeases(l.VM)
+	}
 	return none, t.leases.Release(t.dir.Files, l)
+}
+
+// noteLeases copies a disk's leases to its watermark, since their files can go back with the folder.
+func (t *Table) noteLeases(name string) {
+	if v := t.vmNamed(name); v != nil && v.continuity != nil {
+		t.noteGuests(v, v.continuity)
+	}
 }
 
 // Resign implements nodeapi.Node.
@@ -51,9 +62,15 @@ func (t *Table) Resign(ctx context.Context, r nodeapi.Resign) (none struct{}, _ 
 // TooOld implements nodeapi.Node. A process whose start is hidden would have no better luck after a restart.
 func (t *Table) TooOld(ctx context.Context, q nodeapi.TooOld) (bool, error) {
 	v, _, err := t.servedAt(ctx, q.VM, q.Socket)
+	if err != nil || v.continuity == nil {
+		return false, err
+	}
+	if q.Since != 0 && q.Since <= v.continuity.lapse.Ticks {
+		return true, nil
+	}
 	caller := nodeapi.CallerOf(ctx).Process
 	caller.Start = cmp.Or(q.Since, caller.Start)
-	return err == nil && v.continuity != nil && caller.Start != 0 && v.continuity.checkFence(v.record, caller) != nil, err
+	return caller.Start != 0 && v.continuity.checkFence(v.record, caller) != nil, nil
 }
 
 // recalling returns what a change to a disk waits for.

@@ -24,6 +24,8 @@ type continuity struct {
 	watermark *records.Watermark
 	stamp     *records.Stamp
 	unmarked  []process.ID // clients whose markers went back with the folder
+	// lapse is as in records.Guests. It stops the guests of a file, of whom the node knows nothing between two of that file's servers.
+	lapse process.Moment
 }
 
 // reliedOn reports whether somebody counts on every write that the disk has acknowledged. A job does so between its guests too.
@@ -43,6 +45,7 @@ func (t *Table) openOverlay(v *vm, base overlay.Base) (*overlay.Disk, *continuit
 		c.watermark.Close()
 		return nil, nil, errCopied
 	}
+	unvouched := c.stamp.Copied && (c.watermark.Position == nil || c.watermark.Position.Load() == 0) && !inUse
 	disk, err := overlay.Open(t.guestFiles(), t.folders.Overlay(record.Name), base, overlay.Options{
 		Size: max(record.Size, base.Size()), Limit: record.OverlayLimit, Unsynced: record.Unsynced(), InUse: inUse, Watermark: c.watermark.Position,
 		Budget: t.overlays, Room: t.dir.GuestRoom, Reserve: t.dir.VMReserve.DoForGuest, Log: t.log.With("vm", record.Name),
@@ -55,8 +58,11 @@ func (t *Table) openOverlay(v *vm, base overlay.Base) (*overlay.Disk, *continuit
 		v.ledger.Note(nodeapi.Trouble{Kind: nodeapi.FailedWrites, Message: "the disk lacks writes that had been acknowledged"})
 		v.ledger.TrySave()
 	}
-	if c.ageUnknown() { // it may be older than a guest's marker
-		c.stamp.RaiseFence(process.Now())
+	if disk.WentBack() || unvouched || c.ageUnknown() {
+		c.lapse = process.Now()
+		if c.ageUnknown() { // it may be older than a guest's marker
+			c.stamp.RaiseFence(c.lapse)
+		}
 		time.Sleep(process.Tick) // so that whoever finds the disk served can start a guest
 	}
 	t.noteGuests(v, c)
@@ -72,6 +78,8 @@ func (t *Table) findContinuity(v *vm) (*continuity, error) {
 	c := &continuity{watermark: t.openWatermark(v.record), stamp: stamp}
 	found, marked := c.watermark.Found, v.clients.Processes()
 	stamp.RaiseFence(found.Fence)
+	c.lapse = found.Lapse
+	t.leases.Adopt(t.leaseFolder(v.record.Name), found.Leases)
 	for _, id := range found.Clients {
 		if found.Socket == v.record.Socket && !id.OutOfSight() && id.Alive() && !slices.Contains(marked, id) {
 			c.unmarked = append(c.unmarked, id)
@@ -95,10 +103,13 @@ func (c *continuity) checkFence(record records.VM, id process.ID) error {
 	return fmt.Errorf("the disk's folder is a copy, and process %d ran before that was first served, so it may count on writes that the copy lacks", id.PID)
 }
 
-// noteGuests must come before a new client is served.
+// noteGuests must come before a new client is served, or hears of its lease.
 func (t *Table) noteGuests(v *vm, c *continuity) {
 	t.warnOfUnnoticedCopy(v.record, c.watermark.Note(func() records.Guests {
-		return records.Guests{Socket: v.record.Socket, Clients: append(v.clients.Processes(), c.unmarked...), Fence: c.stamp.Fence}
+		return records.Guests{
+			Socket: v.record.Socket, Clients: append(v.clients.Processes(), c.unmarked...), Fence: c.stamp.Fence, Lapse: c.lapse,
+			Leases: t.leases.In(t.leaseFolder(v.record.Name)),
+		}
 	}))
 }
 

@@ -114,6 +114,26 @@ func (s *Set) Load(disk vfs.FS, folder string) error {
 	return err
 }
 
+// In returns the text of each of a folder's leases, by the name of its file.
+func (s *Set) In(folder string) map[string]json.RawMessage {
+	texts := map[string]json.RawMessage{}
+	for _, l := range s.list() {
+		if filepath.Dir(l.path) == folder {
+			texts[filepath.Base(l.path)], _ = json.Marshal(l) // it is plain data
+		}
+	}
+	return texts
+}
+
+// Adopt takes over the leases that In gave, even if their files have gone. It can be repeated.
+func (s *Set) Adopt(folder string, texts map[string]json.RawMessage) {
+	for name, text := range texts {
+		if l := (&lease{path: filepath.Join(folder, name)}); json.Unmarshal(text, l) == nil && l.binds() {
+			s.add(l)
+		}
+	}
+}
+
 // Grant notes a lease in its VM's folder, and returns a channel that closes when a change waits for it.
 func (s *Set) Grant(disk vfs.FS, folder string, asked nodeapi.Lease, server process.ID) (<-chan struct{}, error) {
 	session, err := unix.Getsid(server.PID)

@@ -39,6 +39,10 @@ type Guests struct {
 	Socket  string         `json:"socket"` // as in the record; "" if the disk has not been served with this watermark
 	Clients []process.ID   `json:"clients,omitempty"`
 	Fence   process.Moment `json:"fence,omitzero"` // as in the stamp
+	// Lapse is when the disk was last opened with writes missing, or as a copy for which the number could not vouch.
+	Lapse process.Moment `json:"lapse,omitzero"`
+	// Leases has the text of each lease's file, by its name.
+	Leases map[string]json.RawMessage `json:"leases,omitempty"`
 }
 
 // openOwn opens a file in a folder to which other users can write, so its owner counts.

@@ -19,9 +19,10 @@ hear() { read -rt "$1" got <&"${READER[0]}"; }
 sees() { ask; hear 60; [ "$got" = "$1" ] || wrong "the mapping has '$got' after write $1"; }
 hear 60 || broken "the reader"
 write 1; qemu-io -r -f raw -c 'read -q -P 1 0 4k' fs.raw || wrong "a plain read fails under the old node"
-ask
-if hear 2; then write 2; sees 2; ask; fi # the read may instead wait for the upgrade
+ask; latest=1
+if hear 2; then write 2; sees 2; ask; latest=2; fi # the read may instead wait for the upgrade
 stop 1; node 1
 hear 60 || wrong "the mapping is not served after the upgrade"
+[ "$got" = $latest ] || wrong "the mapping has '$got' after write $latest and the upgrade"
 write 3; sees 3
 right "the mapping has every write"
