@@ -9,6 +9,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/profile"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/node/records"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/test/must"
@@ -38,6 +39,15 @@ func (h *host) awaitVM(what string, holds func(originapi.VM) bool) (vm originapi
 }
 
 func booted(vm originapi.VM) bool { return vm.Boot > 0 && !vm.Booting }
+
+// awaitSavedBoot waits until the lull after a guest's last reads is in its folder. Slow reads may have made an earlier one.
+func (h *host) awaitSavedBoot(vm string) {
+	h.farm.Helper()
+	eventually(h.farm.T, "the boot is saved", func() bool {
+		now := h.boot(vm).Advance(false)
+		return now.Took > 0 && now.Phase != records.Reading && h.folders().LoadBoot(vm, "").Boot == now
+	})
+}
 
 func briefQuiet(c *Config) { c.Quiet = time.Second }
 
@@ -115,11 +125,11 @@ func TestABootIsTimedAcrossARestart(t *testing.T) {
 	h.restart()
 	restarted := time.Since(disk.Attached)
 	f.readMiBs(disk, 4, 8)
+	h.awaitSavedBoot("vm")
 	whole := h.awaitVM("the boot ends", booted)
 	if whole.Boot < restarted {
 		t.Errorf("the boot took %v, though the node restarted after %v", whole.Boot, restarted)
 	}
-	eventually(t, "the boot is saved", func() bool { return h.folders().LoadBoot("vm", "").Took > 0 })
 	h.restart()
 	if again := h.status().VMs[0].Activity; again.Boot != whole.Boot || again.Booting {
 		t.Errorf("after another restart the boot is %+v", again)

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"testing"
@@ -121,9 +122,21 @@ func TestARestartedHostDoesNotPlaceARemovedImage(t *testing.T) {
 func TestACopyThatStallsHandsInNoProfile(t *testing.T) {
 	f := newFarm(t)
 	f.largeImage()
-	h := f.newHost(briefQuiet)
+	// A busy machine can add an earlier lull, at which too little has been read to tell a copy from a boot.
+	// The node logs a lull before it hands anything in, so it is held there until enough has been read.
+	early, goOn := context.WithCancel(t.Context())
+	defer goOn()
+	h := f.newHost(briefQuiet, func(c *Config) {
+		c.Log = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+			if a.Equal(slog.String(slog.MessageKey, "booted")) {
+				<-early.Done()
+			}
+			return a
+		}}))
+	})
 	disk := h.attach("copy", "large")
 	f.readMiBs(disk, 0, 48)
+	goOn()
 	h.awaitVM("the lull is noticed", func(vm originapi.VM) bool { return !vm.Booting && vm.Reads > 0 })
 	time.Sleep(time.Second)
 	f.readMiBs(disk, 48, 64)

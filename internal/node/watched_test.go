@@ -10,7 +10,6 @@ import (
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/node/boot"
 	"swarmboot/internal/node/nodeapi"
-	"swarmboot/internal/node/records"
 	"swarmboot/internal/origin/dashboard"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/vfs/crashfs"
@@ -135,10 +134,7 @@ func TestPiecesThatAreReadAgainAfterARestartAreNotNew(t *testing.T) {
 	h := f.newHost(briefQuiet)
 	disk := h.attach("vm", "large")
 	f.readMiBs(disk, 0, 8)
-	eventually(t, "the boot is saved", func() bool { // slow reads may have made an earlier lull
-		now := h.boot("vm").Advance(false)
-		return now.Took > 0 && now.Phase != records.Reading && h.folders().LoadBoot("vm", "").Boot == now
-	})
+	h.awaitSavedBoot("vm")
 	first := h.folders().LoadBoot("vm", "").Took
 	h.restart()
 	f.readMiBs(disk, 0, 8)
