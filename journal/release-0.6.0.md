@@ -59,4 +59,64 @@ A change on a lone origin takes about 3 ms more, probably because it [saves its 
 A third is hidden in `landing`, where reading the source takes as long as the origin's check: an overlay is [bootable later](bugs/X113-bootable-before-whole.md).
 
 A first try at timing jobs used a command that never opened its disk. It failed on both builds, and is left out.
-Vhost-user-blk, farms with sites, `--early` and placement were not timed.
+Vhost-user-blk, farms with sites and placement were not timed.
+
+## After the later fixes
+
+These also took turns on a 32-core VM that ran nothing else, with the folders on its disk. Each build had one untimed run first, which is in brackets.
+
+| At 0e1cfe4a | 0.6.0 | 0.5.0 |
+|---|---|---|
+| Publishing 512 MiB to an origin | (2.41) 2.39, 2.47, 2.36 | (2.70) 2.50, 2.32, 2.46 |
+| **`publish --early` of a 16 MiB overlay on 4 GB, until bootable** | (0.82) **0.75, 0.71, 0.76** | (0.22) 0.24, 0.20, 0.19 |
+| **The same after the origin's restart** | (0.67) **0.80, 0.83, 0.67** | (0.23) 0.22, 0.24, 0.23 |
+| 100 times `attach` and `detach` | (3.13) 3.45, 3.56, 2.83 | (3.04) 3.04, 3.33, 3.10 |
+| 30,000 writes of 4 KiB over NBD, 16 in flight | (1.18) 1.25, 1.13, 1.08 | (1.13) 1.14, 1.18, 1.17 |
+| **Reading 256 MiB of a `--file` with `dd bs=4k`** | (3.07) **3.34, 3.12, 3.00** | (0.87) 0.22, 0.22, 0.23 |
+| **Reading it through a private mapping** | (0.55) **0.57, 0.53, 0.56** | (0.46) 0.41, 0.43, 0.48 |
+| 500 direct writes of 1 MiB to a `--file` | (0.85) 1.28, 1.28, 0.83 | (1.57) 1.02, 0.86, 1.11 |
+| CPU-seconds of the whole run, with its set-up | (275) 279, 268, 261 | (210) 168, 177, 167 |
+
+The VM waited under 2 s for its processors in each run.
+
+An early publish is bootable 3.5 times as late, or half a second for 4 GB, since [the origin first reads the base](bugs/X113-bootable-before-whole.md).
+Its store was in the page cache and it had 32 cores, so a cold or smaller origin will take longer. Small buffered reads take 14 times as long, and mapped ones 1.3 times.
+The medians of attaching and of large writes are 11% and 26% higher, but 0.6.0 also has the fastest run of each, so three runs do not settle those.
+The whole run takes 1.6 times the processor time. That was not split by load.
+
+A first try stopped after its first load on both builds, since the VM lacked `qemu-img`. There eee62441 published in (2.35) 2.39, 2.41 and 2.38, and 0.5.0 in (2.76) 2.34, 2.35 and 2.32.
+
+Each run is this script, in a checkout, after `go build -o sb ./cmd/swarmboot`. It needs root, jq, python3 and qemu-utils.
+
+```bash
+export BIN=$PWD/sb SCRATCH=/var/tmp; source bench/lib.sh
+export XDG_CACHE_HOME=$dir/cache SWARMBOOT_DATA=$dir/node TMPDIR=$dir
+to=(--to $origin --key $dir/key)
+t() { local s; s=$(seconds "${@:2}" 2>$dir/log) || { tail $dir/log; exit 1; }; echo "$1 $s"; }
+$BIN lab image gen:512MiB,seed=2 >$dir/small
+$BIN lab image gen:4GB >$dir/large
+start_origin
+t publish $BIN publish $dir/small --name small "${to[@]}"
+$BIN publish $dir/large --name large "${to[@]}" >/dev/null 2>$dir/log || { tail $dir/log; exit 1; }
+early() {
+qemu-img create -q -f qcow2 -b $dir/large -F raw $dir/$1.qcow2
+head -c 16M /dev/urandom >$dir/new
+qemu-io -f qcow2 $dir/$1.qcow2 -c "write -s $dir/new 100M 16M" >/dev/null
+sync $dir/large $dir/$1.qcow2; sleep 2
+b=$EPOCHREALTIME
+$BIN publish $dir/$1.qcow2 --follow-backing --early --name $1 "${to[@]}" 2>&1 | tee $dir/log | { grep -q ^bootable || exit; e=$EPOCHREALTIME; cat >/dev/null; jq -nr "\"$1 \(($e-$b)*1000|round/1000)\""; } || { cat $dir/log; exit 1; }
+}
+early early
+kill $!; wait; start_origin
+early early-restarted
+start_node
+$BIN run small -- qemu-img compare -q -f raw -F raw $dir/small '{uri}' 2>$dir/log
+many() { for i in {1..100}; do $BIN attach small --vm v$i && $BIN detach v$i || return; done; }
+t attaches many
+t nbd-writes qemu-img bench -f raw -t none -w --pattern 1 -s 4k -d 16 -c 30000 "$($BIN attach small --vm n)"
+f=$($BIN attach small --vm f --file $dir/disk)
+trap '$BIN detach f &>/dev/null; finish' EXIT
+t file-reads dd if=$f of=/dev/null bs=4k count=65536
+t file-mapped python3 -c 'import mmap,sys,zlib;f=open(sys.argv[1],"rb");zlib.crc32(mmap.mmap(f.fileno(),256<<20,mmap.MAP_PRIVATE,mmap.PROT_READ))' $f
+t file-writes qemu-img bench -f raw -t none -w --pattern 1 -s 1M -d 1 -c 500 $f
+```
