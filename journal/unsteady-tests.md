@@ -156,3 +156,21 @@ One batch of the origin's tests also ran out of its five minutes. The window in 
 At df1f1091 these lanes ran once each on two cores, which other work sometimes shared: `fixed` in 35 minutes, `history` in 19, `unit` in 16,
 `faults` in 6, `known` in 3 and `lab` in 3. All passed but for [one script](bugs/N2410-du-meets-a-renamed-file.md). `test/known` has outgrown the
 30 minutes that `go test` gave each package, so that is now 90. Each script keeps its own limit.
+
+## The fifth search: delays in Go itself
+
+Crowding found nothing new: only `internal/origin` failed, under the race detector with less than one core, where its calls time out. So the delays were planted
+in the standard library, with `go build -overlay`. They then reach every package and every daemon, and cost no processor time.
+
+| What was planted | What it showed |
+|---|---|
+| 80 ms between each fork and its exec | [N2501](bugs/N2501-a-job-holds-other-tests-descriptors.md) |
+| A sleep before a lock, for each place at most once a second, of up to 0.3 s | [N2505](bugs/N2505-a-lease-outlasts-its-publish.md), once in about 15 runs |
+| The same, of up to 2.5 s | [N2503](bugs/N2503-placement-gets-ahead-of-a-guest.md) and [N2504](bugs/N2504-an-early-lull-fails-a-test.md) |
+| Stops of the whole test program, of up to 1.6 s | Nothing |
+| Copies of the mount namespace that last 8 s, beside `test/e2e` | Nothing |
+
+Reading found [N2500](bugs/N2500-a-loop-device-that-is-being-detached.md) and [N2502](bugs/N2502-a-freed-port-is-taken.md). A goroutine in such a sleep can also fail the check for leaks, which is a false alarm.
+
+`TestHostsThatHaveBootedNothingFetchOneCopyOfAnUploadBetweenThem` is unchanged. With sleeps of up to 2 s it failed in about a third of its runs, in two ways. The guest got too much from the
+origin, as hedged reads would. Or a root never fetched a few of its pieces, which was not traced. It passed 36 times of 36 under the race detector on crowded cores.
