@@ -152,16 +152,14 @@ func (c *serveFilesCommand) Resign(ctx context.Context, socket string) error {
 }
 
 // TooOld implements diskpath.Node. It waits for the node only on a guest's behalf, since the server asks again for itself.
-func (c *serveFilesCommand) TooOld(ctx context.Context, since uint64) (tooOld bool) {
-	ask := func(ctx context.Context) (err error) {
-		tooOld, err = c.node().TooOld(ctx, nodeapi.TooOld{VM: c.VM, Socket: c.Files[0].Socket, Since: since})
-		return err
+// That wait has no limit, since a guest can outlast its requests' errors.
+func (c *serveFilesCommand) TooOld(ctx context.Context, since uint64) bool {
+	for {
+		tooOld, err := c.node().TooOld(ctx, nodeapi.TooOld{VM: c.VM, Socket: c.Files[0].Socket, Since: since})
+		if since == 0 || !errors.Is(err, nodeapi.NodeDown) || !retry.Sleep(ctx, redialEvery) {
+			return err == nil && tooOld
+		}
 	}
-	if since == 0 {
-		return ask(ctx) == nil && tooOld
-	}
-	c.patiently(ctx, ask)
-	return tooOld
 }
 
 func unlessUnknown(err error) error {

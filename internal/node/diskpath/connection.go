@@ -89,6 +89,11 @@ func (c *connection) maintain(ctx context.Context, takenOver bool, check func(mi
 			client.Close()
 			return
 		}
+		if takenOver && client.Broken() { // the check may have met a later run of the node, which had no disk to judge by
+			c.cutOff.Store(true)
+			client.Close()
+			continue
+		}
 		if takenOver && c.reclaim {
 			client.Claim()
 		}
