@@ -24,8 +24,8 @@ import (
 	"swarmboot/test/poll"
 )
 
-// TestFaultsBetweenBootableAndSafe holds a next release up between its stages, and then strikes. Where a scene has rot,
-// origins that skip the rereading must be caught.
+// TestFaultsBetweenBootableAndSafe holds a next release up between its stages, and then strikes. Where a trusting publisher
+// leaves rot, origins that skip the rereading must be caught.
 func TestFaultsBetweenBootableAndSafe(t *testing.T) {
 	skipInSoak(t)
 	t.Parallel()
@@ -35,14 +35,16 @@ func TestFaultsBetweenBootableAndSafe(t *testing.T) {
 		name       string
 		strike     func(*interval)
 		rot, early bool
+		trusting   bool
 	}{
 		{name: "killed publisher", strike: func(i *interval) { i.kill(); i.awaitTag() }},
 		{name: "origin loses power", strike: func(i *interval) { i.origins[1].inflict(powerLoss); i.resume(exitRetry); i.awaitTag() }},
 		{name: "gc", strike: func(i *interval) { i.mustCollect(); i.resume(0); i.awaitTag() }},
 		{name: "second publisher and a rollback", strike: overtakeAndRollBack},
 		{name: "rm and gc", strike: removeBetween},
-		{name: "rot", strike: func(i *interval) { i.resume(0); i.awaitTag() }, rot: true},
-		{name: "rot and a killed publisher", strike: killAndRepeat, rot: true},
+		{name: "rot", strike: func(i *interval) { i.resume(0); i.awaitTag() }, rot: true, trusting: true},
+		{name: "rot and a killed publisher", strike: killAndRepeat, rot: true, trusting: true},
+		{name: "rot that a killed publisher has replaced", strike: func(i *interval) { i.kill(); i.awaitTag() }, rot: true},
 		{name: "early", strike: func(i *interval) { i.reading.Wait(); i.mustCollect(); i.resume(0); i.awaitTag() }, early: true},
 		{name: "early and rm", strike: func(i *interval) { i.reading.Wait(); removeBetween(i) }, early: true},
 		{name: "early and a killed publisher", strike: killAndRepeat, early: true},
@@ -50,16 +52,16 @@ func TestFaultsBetweenBootableAndSafe(t *testing.T) {
 		run := func(t *testing.T, plant string) check.Verdict {
 			t.Parallel()
 			s := s
-			s.plant, s.trusting = plant, c.rot
+			s.plant, s.trusting = plant, c.trusting
 			i := newFarm(t, s).openInterval(c.rot, c.early)
 			c.strike(i)
-			i.close(c.rot || c.early)
+			i.close(c.trusting || c.early)
 			return check.Check(&i.record)
 		}
 		t.Run(c.name, func(t *testing.T) {
 			expectKept(t, run(t, "delay"), "reads", "attaches by tag", "images sought in a store")
 		})
-		if c.rot {
+		if c.trusting {
 			t.Run(c.name+" with skip-reread", func(t *testing.T) { expectBroken(t, run(t, "skip-reread"), check.KeptImages, true) })
 		}
 	}
@@ -271,6 +273,7 @@ func killAndRepeat(i *interval) {
 		i.t.Error("the tag has moved")
 	}
 	i.searchStores()
+	i.trusting = false // the repeat is this release's
 	if exit := i.publishNext(i.t.Context()); exit != 0 {
 		i.t.Errorf("the repeat exits %d", exit)
 	}

@@ -77,7 +77,7 @@ func (f *farm) commandUntil(ctx context.Context, signal syscall.Signal, c check.
 	switch {
 	case input != nil && input.deep:
 		cmd = f.plantedCommand(ctx, args, "PLANT=small-pages")
-	case f.trusting:
+	case c.Early && f.trusting:
 		cmd = f.plantedCommand(ctx, args, "PLANT=find-unread")
 	case f.plant == "need-all":
 		cmd = f.plantedCommand(ctx, args, "PLANT="+f.plant)
