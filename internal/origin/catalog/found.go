@@ -54,8 +54,11 @@ func Found(previous []byte, encoded map[string][]byte) ([]byte, error) {
 		}
 		s.Farm = cmp.Or(s.Farm, seed.Farm)
 	}
-	if previous == nil && !slices.ContainsFunc(seeds, func(seed Seed) bool { return seed.Format < Format }) {
+	allCurrent := !slices.ContainsFunc(seeds, func(seed Seed) bool { return seed.Format < Format })
+	if allCurrent && previous == nil {
 		s.Format = Format
+	} else if allCurrent { // The lone origin may be on a snapshot, and noteWaking will not see its earlier run.
+		s.Doubted = new(s.Clock)
 	}
 	delete(s.Members, "")
 	maps.Copy(s.Members, members)
