@@ -18,9 +18,9 @@ type forgetCommand struct {
 	// Force and LostHistory let a farm go on without a machine or a history that is gone. They are off because the origins cannot
 	// tell what is gone from what is cut off, and a wrong guess loses images or changes. Give them once you know. See
 	// journal/council.md.
-	Force       bool       `env:"-" config:"table" help:"Forget a host although it has VMs, whose images gc may then free. Or forget a member although the rest are no majority: your word that all who do not answer are off. If they were a majority, they may have changes that the rest lack, so the farm then waits for --lost-history."`
+	Force       bool       `env:"-" config:"table" help:"Forget a host although it has VMs, whose images gc may then free. Or forget a member although the rest are no majority: your word that all who do not answer are off. If they may have changes that the rest lack, the farm then waits for --lost-history."`
 	MissingFor  config.Age `env:"-" config:"table" placeholder:"DURATION" help:"Forget every host that has been missing for this long, such as 30d. Those that had VMs need --force."`
-	LostHistory bool       `env:"-" help:"Accept that the farm has lost changes, as after every member was restored from a backup or a majority was forgotten by force, so that it takes tags and changes again. After a restore from a copy that backup made, it needs the farm's own key."`
+	LostHistory bool       `env:"-" help:"Accept that the farm has lost changes, as after every member was restored from a backup or members were forgotten by force, so that it takes tags and changes again. After a restore from a copy that backup made, it needs the farm's own key."`
 	Farm        farmFlags  `embed:""`
 }
 

@@ -29,6 +29,8 @@ func TestAnOriginThatRefusesTagsSaysSoAndNamesTheWayOut(t *testing.T) {
 		}
 	}
 	must.Get(r.client(keys.Publisher, lone).Forget(t.Context(), dead.addr, true))
+	wantWords(t, h.attach(t.Context(), "latest"), "swarmboot forget --lost-history")
+	must.Pass(t, r.client(keys.Publisher, lone).Pardon(t.Context()))
 	must.Pass(t, lone.Ready())
 	must.Pass(t, h.attach(t.Context(), "latest"))
 }

@@ -90,8 +90,10 @@ func TestAPairShrinksToOneAndGrowsAgain(t *testing.T) {
 			_, err = operator.Forget(ctx, lost.addr, false)
 			wantRetry(t, err)
 			wantWords(t, err, "--force")
-			if was, err := operator.Forget(ctx, lost.addr, true); err != nil || !was.Origin {
+			if was, err := operator.Forget(ctx, lost.addr, true); err != nil || !was.Origin || was.HistoryLost != restarted {
 				t.Fatal(was, err)
+			} else if restarted { // its disk may be old
+				must.Pass(t, operator.Pardon(ctx))
 			}
 			_, _, err = uploadTagged(ctx, operator, 0, "rc2", numbered(2), "latest")
 			must.Pass(t, err, h.attach(ctx, "latest"))
@@ -126,12 +128,12 @@ func TestAReturningMemberKeepsToTheNewEpochAndLosesNoImage(t *testing.T) {
 	left.startOn(backup)
 	operator := r.client(keys.Publisher, left)
 	must.Get(operator.Forget(ctx, away.addr, true))
+	wantWords(t, left.catalog.CheckHistory(), "--lost-history")
+	must.Pass(t, operator.Pardon(ctx))
 	later, _, err := uploadToAll(ctx, operator, "twice", numbered(4))
 	must.Pass(t, err)
 
 	r.start()
-	eventually(t, "the returning member has shown the loss, with no host's help", func() bool { return left.catalog.CheckHistory() != nil })
-	must.Pass(t, operator.Pardon(ctx))
 	r.awaitCopies("once", "twice", catalog.Aside(earlier).Name)
 	for _, s := range r.origins {
 		if image, err := r.client(keys.Node, s).Resolve(ctx, catalog.Ref{Name: "twice"}); err != nil || image.Digest != later.Digest || !s.hasData(earlier) {
@@ -159,6 +161,7 @@ func TestABackupFromWhileAPeerWasForgottenWaitsForThatPeer(t *testing.T) {
 	b.start()
 	eventually(t, "the peer mends it", func() bool { image, _ := r.gives("latest"); return image == "rc2" })
 
+	r.settle()
 	for range 2 { // the operator's word lasts for one run
 		b.stop()
 		must.Get(r.client(keys.Publisher, a).Forget(ctx, b.addr, true))

@@ -200,6 +200,7 @@ func TestAHostThatOnlyALostOriginKnewKeepsItsImage(t *testing.T) {
 			r.origins = r.origins[:1]
 			r.origins[0].start()
 			must.Get(r.client(keys.Publisher).Forget(r.t.Context(), lost.addr, true))
+			must.Pass(r.t, r.client(keys.Publisher).Pardon(r.t.Context()))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -23,7 +23,7 @@ The era that `--force` begins then has lost history in its first state, so no cr
 It makes no change meanwhile. So if a member returns with a later log, that log wins, and nothing is lost. Otherwise the operator accepts the loss with `forget --lost-history`.
 A tag can go back only after that word, as after a restore. No fix can bring back a change whose every copy is gone.
 
-The survivor of a pair has every change, and goes on at once.
+The survivor of a pair has every change, and goes on at once, [unless it has restarted](N2571-force-trusts-an-emptied-member.md).
 
 ## Test
 

@@ -222,6 +222,8 @@ func TestTheLastOfAPairGoesOnAloneAfterARestart(t *testing.T) {
 	must.Pass(t, f.Origins.Kill(), f.Origins[:1].Start())
 	f.eventually("forget --force " + f.Origins[1].Addr)
 	left := " --origins " + f.Origins[0].Addr
+	f.fails("rm rc1"+left, 75, "--lost-history")
+	f.run("forget --lost-history" + left)
 	f.run("rm rc1" + left)
 	f.until("gc frees the image", func() bool { return strings.Contains(f.run("gc --grace 0 --json"+left), `"images":["rc1"]`) })
 	f.up().eventually("images --check") // the other rejoins

@@ -117,10 +117,10 @@ func (h History) misses(p Point) bool {
 
 // ErrHistoryLost is the refusal of tags and changes by a farm whose log lacks a change that it once made.
 var ErrHistoryLost = retry.Later(errors.New("the farm refuses tags and changes, since its log has lost changes, or may have, " +
-	"as when every member is restored from a backup, or a majority is forgotten by force: " +
+	"as when every member is restored from a backup, or members are forgotten by force: " +
 	"start a member on a newer copy, or accept the loss with `swarmboot forget --lost-history`, and then check every tag"))
 
-// Outvoted returns the snapshot from which a farm goes on without most of its voters. Only they can know whether it has every change, so
+// Outvoted returns the snapshot from which a farm goes on without voters that may have outvoted the rest. Only they can know whether it has every change, so
 // its history counts as lost. Until the operator accepts that, it makes no change, and a later log of theirs can still replace it.
 func Outvoted(snapshot []byte) ([]byte, error) {
 	s := newState()

@@ -7,7 +7,7 @@ PORT=27420
 farm $A $B; origin A; origin B; export SWARMBOOT_DATA=$W/n1; slow=(--read-patience 3s --background-rate 64KiB)
 SIZE=16M pub rc1; stop A; node 1 "${slow[@]}"
 "$SB" attach rc1 --vm job >/dev/null 2>&1 && uri=$("$SB" detach job --keep) || broken attach; stop 1 B; rm -r sB
-farm $A; origin A; exits 75 rm rc1; exits 0 forget $B --force
+farm $A; origin A; exits 75 rm rc1; exits 0 forget $B --force; exits 0 forget --lost-history
 await 10 "$SB" rm rc1 || broken rm
 "$SB" gc || broken gc; node 1 "${slow[@]}"
 same rc1.raw "$uri" 2>read.log && right "the kept disk is whole"

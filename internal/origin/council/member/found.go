@@ -132,12 +132,18 @@ func (m *Member) considerForcing(better []answer) {
 	}
 }
 
-// mayHaveBeenOutvoted reports whether the silent voters could have made a change by themselves, before or after any uncommitted entry.
+// mayHaveBeenOutvoted reports whether the silent voters could have made a change that the others lack, before or after any uncommitted
+// entry. They may have had the help of one that has yet to wake, since its disk may be old or emptied.
 func (m *Member) mayHaveBeenOutvoted() bool {
 	silent, trial := m.silentVoters(), State{Seats: maps.Clone(m.state.Seats)}
 	isSilent := func(id uint64) bool { return slices.Contains(silent, trial.Seats[id].Addr) }
+	outvoted := func() bool {
+		return trial.majority(isSilent) || slices.ContainsFunc(trial.voters(), func(helper uint64) bool {
+			return !m.hasWoken(trial.Seats[helper].Addr) && trial.majority(func(id uint64) bool { return id == helper || isSilent(id) })
+		})
+	}
 	for _, entry := range m.uncommitted() {
-		if trial.majority(isSilent) {
+		if outvoted() {
 			return true
 		} else if change := entry.Change; change != nil && change.Seat != nil {
 			trial.Seats[change.ID] = *change.Seat
@@ -145,7 +151,16 @@ func (m *Member) mayHaveBeenOutvoted() bool {
 			delete(trial.Seats, change.ID)
 		}
 	}
-	return trial.majority(isSilent)
+	return outvoted()
+}
+
+// hasWoken reports whether the member at an address is known to have caught up since it started.
+func (m *Member) hasWoken(addr string) bool {
+	if m.isSelf(addr) {
+		return m.wakes > 0
+	}
+	r := m.reportFrom(addr)
+	return r != nil && r.awake()
 }
 
 // ownAddr returns an address at which others have reached it, by preference one that its peers list too.
