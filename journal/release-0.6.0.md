@@ -120,3 +120,15 @@ t file-reads dd if=$f of=/dev/null bs=4k count=65536
 t file-mapped python3 -c 'import mmap,sys,zlib;f=open(sys.argv[1],"rb");zlib.crc32(mmap.mmap(f.fileno(),256<<20,mmap.MAP_PRIVATE,mmap.PROT_READ))' $f
 t file-writes qemu-img bench -f raw -t none -w --pattern 1 -s 1M -d 1 -c 500 $f
 ```
+
+### Storms
+
+Each run is the referee's `storms NAME swarmboot --bin sb`, on the images `rc1` and `rc2-rebuilt`. Each storm had a new VM. Every run passed, with no wrong byte, failed read or read over 2 s.
+
+| Storm | 0.6.0 | 0.5.0 |
+|---|---|---|
+| `landing` at d3920759, whole wait | (11.50) 11.29, 10.65, 10.57 | (11.67) 11.09, 10.76, 10.60 |
+| Its time until bootable | (3.82) 3.96, 3.74, 3.77 | (3.89) 3.74, 3.96, 3.84 |
+| Its time until safe | (4.25) 4.49, 3.93, 4.10 | (4.40) 4.12, 4.28, 4.15 |
+| Its worst read | (0.14) 0.11, 0.04, 0.08 | (0.14) 0.09, 0.07, 0.07 |
+| The VM's wait for its processors, in all | (10) 7, 1, 1 | (6) 9, 3, 1 |
