@@ -122,9 +122,12 @@ func TestTheRosterIsLearnedLateAndRemembered(t *testing.T) {
 	}
 }
 
+// noPlacement leaves an image for its guest to fetch. Otherwise a guest that is a second late finds it all in the cache.
+func noPlacement(c *Config) { c.BackgroundRate = 1 }
+
 func TestStopInterruptsWaitingWork(t *testing.T) {
 	f := newFarm(t)
-	h := f.newHost()
+	h := f.newHost(noPlacement)
 	disk := h.attach("vm", "rc")
 	f.stopOrigin()
 	client := must.Get(nbd.Dial(t.Context(), disk.URI))
@@ -148,7 +151,7 @@ func TestStopInterruptsWaitingWork(t *testing.T) {
 
 func TestAQuietBootIsTimedAndHandedIn(t *testing.T) {
 	f := newFarm(t)
-	h := f.newHost(func(c *Config) { c.Quiet, c.BackgroundRate = 100*time.Millisecond, 1 }) // placement must not get ahead of the guest
+	h := f.newHost(noPlacement, func(c *Config) { c.Quiet = 100 * time.Millisecond })
 	h.attach("unused", "rc")
 	f.expect(h.attach("vm", "rc"), f.image)
 	eventually(t, "the image has a profile", func() bool { return must.Get(h.Warm(t.Context(), nodeapi.Warm{Image: "rc"})).Profiled })

@@ -21,7 +21,7 @@ import (
 
 func TestAStallIsReportedWhileItLastsAndAfterwards(t *testing.T) {
 	f := newFarm(t)
-	h := f.newHost()
+	h := f.newHost(noPlacement)
 	reading, writing, sound := h.attach("reading", "rc"), h.attach("writing", "rc"), h.attach("sound", "rc")
 	stalled := func(disk nodeapi.Disk) bool {
 		trouble := must.Get(h.Disk(t.Context(), disk.VM)).Trouble

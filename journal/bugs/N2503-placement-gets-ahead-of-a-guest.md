@@ -6,7 +6,8 @@ A model, running the node's tests with random delays of up to 2.5 s planted befo
 
 ## How it showed
 
-`TestAQuietBootIsTimedAndHandedIn` saw a boot with no wait for the origin.
+`TestAQuietBootIsTimedAndHandedIn` saw a boot with no wait for the origin. `TestAStallIsReportedWhileItLastsAndAfterwards` and
+`TestStopInterruptsWaitingWork` stopped the origin, and saw no read wait.
 
 ## Cause
 
@@ -14,11 +15,11 @@ An attach has its image placed. If the guest's read was a second or two late, th
 
 ## Fix
 
-The test's host has a background rate of one byte a second, so only the guest can fetch the image. It asserts the same.
+Each test's host has a background rate of one byte a second, so only the guest can fetch the image. They assert the same.
 
 ## Test
 
-With 4 s planted between the attaches, it failed before and passes now.
+With a pause planted after an attach, each failed before and passes now. No other test of the package failed with that pause.
 
 ## Cost
 
