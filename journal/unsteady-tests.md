@@ -165,7 +165,7 @@ in the standard library, with `go build -overlay`. They then reach every package
 | What was planted | What it showed |
 |---|---|
 | 80 ms between each fork and its exec | [N2501](bugs/N2501-a-job-holds-other-tests-descriptors.md) |
-| A sleep before a lock, for each place at most once a second, of up to 0.3 s | [N2505](bugs/N2505-a-lease-outlasts-its-publish.md), once in about 15 runs |
+| A sleep before a lock, for each place at most once a second, of up to 0.5 s | [N2505](bugs/N2505-a-lease-outlasts-its-publish.md) and [N2506](bugs/N2506-a-late-check-in-undoes-a-forget.md), each once in about 25 runs |
 | The same, of up to 2.5 s | [N2503](bugs/N2503-placement-gets-ahead-of-a-guest.md) and [N2504](bugs/N2504-an-early-lull-fails-a-test.md) |
 | Stops of the whole test program, of up to 1.6 s | Nothing |
 | Copies of the mount namespace that last 8 s, beside `test/e2e` | Nothing |

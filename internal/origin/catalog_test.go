@@ -99,7 +99,10 @@ func TestAForgottenHostThatReturnsLosesWhatWasFreed(t *testing.T) {
 	record, operator, disk := r.publish("rc", tinyImage), r.client(keys.Publisher), crashfs.New(1)
 	h := r.hostOn(disk, 0)
 	must.Pass(t, h.attach(t.Context(), "rc"))
+	// A check-in that began or ended after the forgetting would make it a host again.
+	eventually(t, "it checks in", func() bool { up, _ := h.count(); return up > 0 })
 	h.leave()
+	eventually(t, "it has left", func() bool { return r.origins[0].visits.count() == 0 })
 	eventually(t, "it is forgotten", func() bool { was, _ := operator.Forget(t.Context(), h.addr, true); return was.Host })
 	_, err := operator.Remove(t.Context(), []string{"rc"})
 	must.Pass(t, err)
