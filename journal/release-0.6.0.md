@@ -132,3 +132,6 @@ Each run is the referee's `storms NAME swarmboot --bin sb`, on the images `rc1` 
 | Its time until safe | (4.25) 4.49, 3.93, 4.10 | (4.40) 4.12, 4.28, 4.15 |
 | Its worst read | (0.14) 0.11, 0.04, 0.08 | (0.14) 0.09, 0.07, 0.07 |
 | The VM's wait for its processors, in all | (10) 7, 1, 1 | (6) 9, 3, 1 |
+| `private` at da1a4a9f, slowest boot | (12.72) 12.31, 11.84, 11.33 | (19.05) 12.40, 12.00, 11.87 |
+| Its worst read | (0.21) 0.54, 0.19, 0.36 | (0.59) 0.29, 0.31, 0.37 |
+| The VM's wait for its processors, in all | (15) 2, 0, 0 | (24) 3, 1, 0 |
