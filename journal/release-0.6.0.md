@@ -123,7 +123,7 @@ t file-writes qemu-img bench -f raw -t none -w --pattern 1 -s 1M -d 1 -c 500 $f
 
 ### Storms
 
-Each run is the referee's `storms NAME swarmboot --bin sb`, on the images `rc1` and `rc2-rebuilt`. Each storm had a new VM. Every run passed, with no wrong byte, failed read or read over 2 s.
+Each run is the referee's `storms NAME swarmboot --bin sb`, on the images `rc1` and `rc2-rebuilt`. Each storm had a new VM. Every run passed, with no wrong byte, failed read or read over 2 s on a healthy host.
 
 | Storm | 0.6.0 | 0.5.0 |
 |---|---|---|
@@ -135,3 +135,12 @@ Each run is the referee's `storms NAME swarmboot --bin sb`, on the images `rc1` 
 | `private` at da1a4a9f, slowest boot | (12.72) 12.31, 11.84, 11.33 | (19.05) 12.40, 12.00, 11.87 |
 | Its worst read | (0.21) 0.54, 0.19, 0.36 | (0.59) 0.29, 0.31, 0.37 |
 | The VM's wait for its processors, in all | (15) 2, 0, 0 | (24) 3, 1, 0 |
+| `paused` at 26275533, slowest boot on a healthy host | (10.96) 9.90, 8.83, 8.76 | (20.28) 10.44, 9.34, 8.68 |
+| Its worst read there | (0.34) 0.31, 0.10, 0.39 | (0.29) 0.15, 0.14, 0.43 |
+| Its slowest boot on a paused host | (22.06) 21.54, 21.11, 21.25 | (26.29) 21.70, 21.51, 21.29 |
+| The VM's wait for its processors, in all | (22) 2, 1, 0 | (115) 11, 1, 0 |
+
+The paused hosts had 8 reads over 2 s in every run of both builds.
+
+No storm shows a cost. Runs got faster as each VM aged, and 0.5.0 went first in each pair, so 0.6.0's small leads are no gain.
+The fixes of N2560 to N2562 and N2580 touch a `--file`, and came after its loads were timed.
