@@ -17,7 +17,11 @@ node
 image=built; [ "$CONTROL" != 1 ] || image=debian
 "$EXAMPLES/cloud-init/job" $image data --vm v >second.log 2>&1 & job=$!
 # A guest that has run its test may power off before it prompts.
-timeout 90 sh -c "until grep -q login: second.log || ! kill -0 $job 2>/dev/null; do sleep .2; done" || { tail second.log; exit 2; }
+timeout 90 sh -c "until grep -q login: second.log || ! kill -0 $job 2>/dev/null; do sleep .2; done" || {
+	echo "the guest neither prompted nor ended"
+	tail second.log node.log; timeout 10 "$SB" status; ps -L -o pid,stat,time,wchan:24,comm -p "$(pgrep -d, --ns $$ --nslist net)"
+	exit 2
+}
 if ! grep -q 'greeting: OK' second.log; then kill $job; wait $job; echo "WRONG: the guest did not run the test: $(tail second.log)"; exit 1; fi
 wait $job || { echo "WRONG: the second job failed: $(tail second.log)"; exit 1; }
 echo "right: the second job ran its test, and prompted $(grep -c login: second.log) times"

@@ -18,4 +18,4 @@ node() { "$SB" node --listen 127.0.0.1:7001 --memory 256MiB --no-keep-awake "$@"
 "$SB" origin --listen 127.0.0.1:7000 --store store 2>origin.log &
 await "$SB" images
 head -c 8M /dev/urandom >base.raw
-"$SB" publish base.raw --format raw --name base >/dev/null 2>&1 || exit 2
+"$SB" publish base.raw --format raw --name base >publish.log 2>&1 || { cat publish.log; exit 2; }
