@@ -162,9 +162,14 @@ func TestABackupFromWhileAPeerWasForgottenWaitsForThatPeer(t *testing.T) {
 	eventually(t, "the peer mends it", func() bool { image, _ := r.gives("latest"); return image == "rc2" })
 
 	r.settle()
-	for range 2 { // the operator's word lasts for one run
+	for _, restarted := range []bool{false, true} { // the operator's word lasts for one run
 		b.stop()
-		must.Get(r.client(keys.Publisher, a).Forget(ctx, b.addr, true))
+		operator := r.client(keys.Publisher, a)
+		if lost := must.Get(operator.Forget(ctx, b.addr, true)).HistoryLost; lost != restarted {
+			t.Fatalf("history counts as lost: %v; the survivor has restarted: %v", lost, restarted)
+		} else if lost { // its disk may be that backup again
+			must.Pass(t, operator.Pardon(ctx))
+		}
 		must.Pass(t, a.Ready())
 		a.restart()
 	}

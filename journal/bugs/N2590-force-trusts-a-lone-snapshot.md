@@ -1,4 +1,4 @@
-# N2590: forget --force trusts a snapshot from when the origin was alone (open)
+# N2590: forget --force trusts a snapshot from when the origin was alone
 
 ## Who found it
 
@@ -17,9 +17,19 @@ If the peer returns, so does the rollback. If the survivor has made a change by 
 
 ## Fix
 
-None was built, since it was found minutes before the work ended. A forced founding could count history as lost if the origin has not woken since it started, and awaits a listed peer.
-That would also ask for `--lost-history` after the way out of X135, and `TestABackupFromWhileAPeerWasForgottenWaitsForThatPeer` would have to accept the loss.
+`mayHaveBeenOutvoted` answers for a lone log too. If the origin has not woken since it started, it has been waiting for a peer, and its log may be
+from before that peer joined. Force then counts history as lost, as it does for any other restarted survivor.
 
 ## Test
 
-`n2590-force-trusts-a-lone-snapshot.sh` showed it in seven runs of seven. With `CONTROL=1` it passed in three of three.
+`fixed/n2590-force-trusts-a-lone-snapshot.sh` showed the bug in seven runs of seven before the fix.
+`TestABackupFromWhileAPeerWasForgottenWaitsForThatPeer` forced a restarted survivor and wanted it ready at once, which is this bug.
+It now requires the loss there, and none before the restart.
+
+## Cost
+
+A survivor that restarts with the forgotten peer still listed (X135), and is forced again, needs `forget --lost-history`. Taking the peer out of `peers` needs nothing.
+
+## Tried and dropped
+
+Nothing.

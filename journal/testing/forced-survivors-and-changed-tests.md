@@ -4,7 +4,7 @@ The tester was a model that had not written these changes. It ran the unchanged 
 
 ## Finds
 
-[N2590](../bugs/N2590-force-trusts-a-lone-snapshot.md) is a wrong answer that N2571's fix does not reach. It is open.
+[N2590](../bugs/N2590-force-trusts-a-lone-snapshot.md) is a wrong answer that N2571's fix does not reach. It has since been fixed.
 
 ## What held
 

@@ -135,6 +135,9 @@ func (m *Member) considerForcing(better []answer) {
 // mayHaveBeenOutvoted reports whether the silent voters could have made a change that the others lack, before or after any uncommitted
 // entry. They may have had the help of one that has yet to wake, since its disk may be old or emptied.
 func (m *Member) mayHaveBeenOutvoted() bool {
+	if m.state.lone() { // Its log may be from before the peers that it has been waiting for joined.
+		return m.wakes == 0
+	}
 	silent, trial := m.silentVoters(), State{Seats: maps.Clone(m.state.Seats)}
 	isSilent := func(id uint64) bool { return slices.Contains(silent, trial.Seats[id].Addr) }
 	outvoted := func() bool {
@@ -187,7 +190,7 @@ func (m *Member) found(others []answer, forget map[string]string) bool {
 	if len(others) > 0 && self == "" || m.damagedFounder() || len(others) > 0 && m.now < m.foundAt {
 		return false
 	}
-	outvoted := forget != nil && !m.state.lone() && m.mayHaveBeenOutvoted()
+	outvoted := forget != nil && m.mayHaveBeenOutvoted()
 	if m.seated == nil { // Any of these entries may have been committed.
 		m.commitTo(m.log.lastIndex())
 	}

@@ -5,7 +5,7 @@
 [ -n "${ISOLATED:-}" ] || { unshare -n true || exit 2; ISOLATED=1 exec unshare -n bash "$0" "$@"; }
 ip link set lo up; PORT=25900
 # shellcheck source=test/known/farm.bash
-. "$(dirname "$0")/farm.bash"
+. "$(dirname "$0")/../farm.bash"
 farm $A; origin A; pub good; pub bad --tag latest; stop A; cp -a sA snapshot
 farm $A $B; origin A; origin B; await 30 "$SB" images --check || broken growing
 [ "$CONTROL" = 0 ] || { stop A; rm -r snapshot; cp -a sA snapshot; origin A; }
