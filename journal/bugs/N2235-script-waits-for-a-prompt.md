@@ -28,3 +28,14 @@ the guest's last lines whenever it fails, so a guest that really hangs would sho
 ## Cost
 
 None.
+
+## It happened again
+
+On a machine with a load of about 110, the script exited 2 after 123 s with no output, in one of five runs of the `fixed` lane. So either the second
+guest printed nothing for 90 s, not even its first line, or the set-up's `publish`, whose output was thrown away, failed. The inferred cause above
+explains neither. **The cause is unknown, and may be in the product.**
+
+It did not repeat in 1,883 boots up to the guest's first line, of which 358 were first boots. Of these, 788 ran 44 at a time on 28 cores, in a lane's own
+mounts, and the slowest took 17 s. No script of the lane signals another's processes by name, and the kernel logged no hung task.
+
+The script's limit stays. It now also prints the node's log and status, where each thread waits, and the output of that `publish`.
