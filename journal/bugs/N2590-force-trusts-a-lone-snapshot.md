@@ -28,7 +28,7 @@ It now requires the loss there, and none before the restart.
 
 ## Cost
 
-A survivor that restarts with the forgotten peer still listed (X135), and is forced again, needs `forget --lost-history`. Taking the peer out of `peers` needs nothing.
+A survivor that restarts with the forgotten peer still listed (X135), and is forced again, needs `forget --lost-history`. So does a lone origin whose listed peer never came. Taking the peer out of `peers` needs nothing.
 
 ## Tried and dropped
 

@@ -26,6 +26,11 @@ could name no guest, so such a job now waits for it. A longer outage is [N2262](
 `test/known/fixed/x121-*.sh`. Its guest used to be a shell that was forked before the job, which by that rule is an onlooker unless
 both fell in one tick. It now starts later, as libvirt's does.
 
+## Still open
+
+The first form of that script is a real case, though: a process from before the job that becomes its guest. It failed in 4 of 12 runs, as the ticks fell.
+`test/known/x121-*.sh` makes the guest older on purpose. No fix was built. Counting every writer would also fail a sound job whose disk an older program has open.
+
 ## Cost
 
 While the node is down, a job in a container takes 15 s longer to end. One with `--commit` does not wait there, for the reason of N2222.
