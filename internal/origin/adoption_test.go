@@ -40,29 +40,31 @@ func (s *site) take(from *store.Store, record store.Record, wanted func(first in
 }
 
 func TestAnAdoptedImageWithADateInTheFuturePushesOutNoRelease(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1)
-	s := r.origins[0]
-	r.publish("newest", numbered(1))
-	from, old := r.aside("old", numbered(2))
-	old.Published = time.Now().UTC().AddDate(1, 0, 0)
-	s.take(from, old, func(int) bool { return true })
-	must.Pass(t, s.store.Restore(old))
-	eventually(t, "the log adopts the image", func() bool { _, err := s.catalog.Image("old"); return err == nil })
-	if removed := r.keepNewest(); slices.Contains(removed, "newest") {
-		t.Errorf("--keep-last 1 removed %v", removed)
-	}
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		s := r.origins[0]
+		r.publish("newest", numbered(1))
+		from, old := r.aside("old", numbered(2))
+		old.Published = time.Now().UTC().AddDate(1, 0, 0)
+		s.take(from, old, func(int) bool { return true })
+		must.Pass(t, s.store.Restore(old))
+		eventually(t, "the log adopts the image", func() bool { _, err := s.catalog.Image("old"); return err == nil })
+		if removed := r.keepNewest(); slices.Contains(removed, "newest") {
+			t.Errorf("--keep-last 1 removed %v", removed)
+		}
+	})
 }
 
 func TestOriginsWithDifferentPartsOfADeadUploadCompleteEachOther(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2)
-	from, record := r.aside("early", randomImage(1, 4<<20))
-	for i, s := range r.origins {
-		s.take(from, record, func(first int) bool { return first%2 == i })
-	}
-	r.origins[0].order(catalog.Command{Bind: &catalog.Binding{Record: record, Rereaders: 2}})
-	for _, s := range r.origins {
-		eventually(t, "the image is safe", func() bool { return s.has("early") && s.catalog.Pending("early") == nil })
-	}
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 2)
+		from, record := r.aside("early", randomImage(1, 4<<20))
+		for i, s := range r.origins {
+			s.take(from, record, func(first int) bool { return first%2 == i })
+		}
+		r.origins[0].order(catalog.Command{Bind: &catalog.Binding{Record: record, Rereaders: 2}})
+		for _, s := range r.origins {
+			eventually(t, "the image is safe", func() bool { return s.has("early") && s.catalog.Pending("early") == nil })
+		}
+	})
 }

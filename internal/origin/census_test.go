@@ -30,33 +30,34 @@ func (r *rig) awaitCheck() {
 
 // The check owes an upload that was under way when it began, and none that began later. Otherwise steady uploads would fail it for ever.
 func TestTheCheckOwesOnlyTheUploadsFromBeforeIt(t *testing.T) {
-	t.Parallel()
-	for _, earlier := range []bool{false, true} {
-		r := newRig(t, 2)
-		r.publish("rc", tinyImage)
-		r.awaitCheck()
-		bootable, resume, ended := make(chan struct{}), make(chan struct{}), make(chan error, 1)
-		begin := func() {
-			go func() { ended <- r.publishEarly(0, func(store.Record, func()) { close(bootable); <-resume }) }()
-			select {
-			case <-bootable:
-			case err := <-ended:
-				ended <- err
+	inBubble(t, func(t *testing.T) {
+		for _, earlier := range []bool{false, true} {
+			r := newRig(t, 2)
+			r.publish("rc", tinyImage)
+			r.awaitCheck()
+			bootable, resume, ended := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+			begin := func() {
+				go func() { ended <- r.publishEarly(0, func(store.Record, func()) { close(bootable); <-resume }) }()
+				select {
+				case <-bootable:
+				case err := <-ended:
+					ended <- err
+				}
 			}
-		}
-		end := sync.OnceValue(func() error { close(resume); return <-ended })
-		meanwhile := sync.OnceFunc(begin)
-		if earlier {
-			begin()
-			if err := r.check(); err == nil || !strings.Contains(err.Error(), "lacks rc2") {
-				t.Errorf("beside an unfinished upload, the check ended with %v", err)
+			end := sync.OnceValue(func() error { close(resume); return <-ended })
+			meanwhile := sync.OnceFunc(begin)
+			if earlier {
+				begin()
+				if err := r.check(); err == nil || !strings.Contains(err.Error(), "lacks rc2") {
+					t.Errorf("beside an unfinished upload, the check ended with %v", err)
+				}
+				meanwhile = func() { _ = end() } // which keeps its error
 			}
-			meanwhile = func() { _ = end() } // which keeps its error
+			_, err := r.client(keys.Publisher).Check(t.Context(), func(int64, int64) { meanwhile() })
+			meanwhile()
+			must.Pass(t, end(), err)
 		}
-		_, err := r.client(keys.Publisher).Check(t.Context(), func(int64, int64) { meanwhile() })
-		meanwhile()
-		must.Pass(t, end(), err)
-	}
+	})
 }
 
 // empty deletes what matches a pattern in an origin's folder.
@@ -114,20 +115,21 @@ func TestTheCheckReadsEveryOrigin(t *testing.T) {
 }
 
 func TestOneOriginUnderTwoAddressesCountsOnce(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2)
-	r.publish("rc", tinyImage)
-	r.awaitCheck()
-	addr := r.origins[0].addr
-	host, port, _ := strings.Cut(addr, ":")
-	twice := must.Get(originapi.NewClient([]string{addr, host + ":0" + port}, r.ring, keys.Publisher))
-	defer twice.Close()
-	if all, err := twice.Check(t.Context(), func(int64, int64) {}); err == nil || len(all.Images[0].Origins) != 1 {
-		t.Errorf("the check gave %v, and %+v", err, all.Images)
-	}
-	if _, _, err := uploadTo(t.Context(), twice, 2, "next", tinyImage); err == nil {
-		t.Error("one copy passed for two")
-	}
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 2)
+		r.publish("rc", tinyImage)
+		r.awaitCheck()
+		addr := r.origins[0].addr
+		host, port, _ := strings.Cut(addr, ":")
+		twice := must.Get(originapi.NewClient([]string{addr, host + ":0" + port}, r.ring, keys.Publisher))
+		defer twice.Close()
+		if all, err := twice.Check(t.Context(), func(int64, int64) {}); err == nil || len(all.Images[0].Origins) != 1 {
+			t.Errorf("the check gave %v, and %+v", err, all.Images)
+		}
+		if _, _, err := uploadTo(t.Context(), twice, 2, "next", tinyImage); err == nil {
+			t.Error("one copy passed for two")
+		}
+	})
 }
 
 func TestTheCheckPutsTheCatalogueOnADiskThatWasEmptied(t *testing.T) {

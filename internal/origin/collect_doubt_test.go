@@ -62,61 +62,64 @@ func TestAStoresGroupCanReadItsCatalogue(t *testing.T) {
 }
 
 func TestACopyWaitsForGC(t *testing.T) {
-	t.Parallel()
-	r, dir := newRig(t, 1), t.TempDir()
-	record, st := r.publish("rc", tinyImage), must.Get(store.Open(vfs.OS, dir))
-	defer st.Close()
-	must.Get(st.Pin(t.Context()))() // makes the folders
-	packs := must.Get(os.Open(filepath.Join(dir, "packs")))
-	defer packs.Close()
-	must.Pass(t, syscall.Flock(int(packs.Fd()), syscall.LOCK_EX)) // as gc does
-	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
-	defer cancel()
-	if err := r.client(keys.Origin).CopyPieces(ctx, st, []piece.Name{record.Digest}); err == nil || st.Has(record.Digest) {
-		t.Errorf("it wrote during the gc: %v", err)
-	}
+	inBubble(t, func(t *testing.T) {
+		r, dir := newRig(t, 1), t.TempDir()
+		record, st := r.publish("rc", tinyImage), must.Get(store.Open(vfs.OS, dir))
+		defer st.Close()
+		must.Get(st.Pin(t.Context()))() // makes the folders
+		packs := must.Get(os.Open(filepath.Join(dir, "packs")))
+		defer packs.Close()
+		must.Pass(t, syscall.Flock(int(packs.Fd()), syscall.LOCK_EX)) // as gc does
+		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+		defer cancel()
+		if err := r.client(keys.Origin).CopyPieces(ctx, st, []piece.Name{record.Digest}); err == nil || st.Has(record.Digest) {
+			t.Errorf("it wrote during the gc: %v", err)
+		}
+	})
 }
 
 func TestGCKeepsANameThatWasBoundWhileItWaited(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1)
-	s, record := r.origins[0], r.publish("old", randomImage(1, 1<<20))
-	must.Pass(t, r.remove("old"))
-	s.awaitHosts(t.Context())
-	defer s.failOn(writesRecord)()
-	endPublish := must.Get(s.store.Pin(t.Context()))
-	var collecting errgroup.Group
-	collecting.Go(func() error {
-		_, err := r.client(keys.Publisher).Collect(t.Context(), originapi.Retention{})
-		return err
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		s, record := r.origins[0], r.publish("old", randomImage(1, 1<<20))
+		must.Pass(t, r.remove("old"))
+		s.awaitHosts(t.Context())
+		defer s.failOn(writesRecord)()
+		endPublish := must.Get(s.store.Pin(t.Context()))
+		var collecting errgroup.Group
+		collecting.Go(func() error {
+			_, err := r.client(keys.Publisher).Collect(t.Context(), originapi.Retention{})
+			return err
+		})
+		time.Sleep(500 * time.Millisecond) // for gc to make its plan; if it is later, the test only proves less
+		record.Name = "new"
+		s.order(catalog.Command{Bind: &catalog.Binding{Record: record}})
+		endPublish()
+		if must.Pass(t, collecting.Wait()); !s.hasData(record) {
+			t.Error("gc freed it")
+		}
 	})
-	time.Sleep(500 * time.Millisecond) // for gc to make its plan; if it is later, the test only proves less
-	record.Name = "new"
-	s.order(catalog.Command{Bind: &catalog.Binding{Record: record}})
-	endPublish()
-	if must.Pass(t, collecting.Wait()); !s.hasData(record) {
-		t.Error("gc freed it")
-	}
 }
 
 func TestGCBesideAnUnreadablePackFetchesAnImageThatIsYetToBeCopied(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2)
-	r.publish("old", tinyImage)
-	s := r.origins[1]
-	s.stop()
-	must.Pass(t, vfs.ReplaceFile(s.disk, "/store/packs/0000000000000001-cut.pack", []byte("cut short"), 0o644))
-	r.start()
-	var copyFailed atomic.Bool // after which the copier pauses
-	mend := s.failOn(func(op crashfs.Op) bool {
-		copying := op.Changes() && strings.Contains(op.Path, "/incoming/")
-		copyFailed.CompareAndSwap(false, copying)
-		return copying
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 2)
+		r.publish("old", tinyImage)
+		s := r.origins[1]
+		s.stop()
+		must.Pass(t, vfs.ReplaceFile(s.disk, "/store/packs/0000000000000001-cut.pack", []byte("cut short"), 0o644))
+		r.start()
+		var copyFailed atomic.Bool // after which the copier pauses
+		mend := s.failOn(func(op crashfs.Op) bool {
+			copying := op.Changes() && strings.Contains(op.Path, "/incoming/")
+			copyFailed.CompareAndSwap(false, copying)
+			return copying
+		})
+		record := r.origins[0].publishLocally("new", randomImage(1, 64<<10))
+		eventually(t, "a copy fails", copyFailed.Load)
+		mend()
+		if r.collect(originapi.Retention{KeepLast: 2}); !s.hasData(record) {
+			t.Error("gc went on without the image")
+		}
 	})
-	record := r.origins[0].publishLocally("new", randomImage(1, 64<<10))
-	eventually(t, "a copy fails", copyFailed.Load)
-	mend()
-	if r.collect(originapi.Retention{KeepLast: 2}); !s.hasData(record) {
-		t.Error("gc went on without the image")
-	}
 }

@@ -37,77 +37,79 @@ func (r *rig) wantData(record store.Record, want bool) {
 }
 
 func TestKeepLast(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2)
-	other := r.publish("other", randomImage(9, 1<<20))
-	var rc []store.Record
-	for i := range 4 {
-		rc = append(rc, r.publish(fmt.Sprint("rc", i), randomImage(byte(i), 1<<20)))
-	}
-	h := r.joined(0)
-	must.Pass(t, h.HandIn(t.Context(), rc[1].Digest, "boot", someBoot))
-	must.Pass(t, h.attach(t.Context(), "rc0"))
-	r.origins[0].heard("rc0")
-	for _, dryRun := range []bool{true, false} {
-		result := r.collect(originapi.Retention{KeepLast: 2, Prefix: "rc", DryRun: dryRun})
-		if !slices.Equal(result.Removed, []string{"rc1"}) || !slices.Equal(result.InUse, []string{"rc0"}) ||
-			result.Origins[r.origins[1].addr].Freed < 1<<20 {
-			t.Fatalf("dry run %v: %+v", dryRun, result)
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 2)
+		other := r.publish("other", randomImage(9, 1<<20))
+		var rc []store.Record
+		for i := range 4 {
+			rc = append(rc, r.publish(fmt.Sprint("rc", i), randomImage(byte(i), 1<<20)))
 		}
-		r.wantData(rc[1], dryRun)
-	}
-	for _, kept := range []store.Record{other, rc[0], rc[2], rc[3]} {
-		r.wantData(kept, true)
-	}
-	if boots, _ := r.origins[0].library.List(rc[1].Digest); len(boots) > 0 {
-		t.Fatal("a collected image's boots are still kept")
-	}
-	_, _, err := uploadToAll(t.Context(), r.client(keys.Publisher), "rc1", randomImage(1, 1<<20))
-	wantError(t, err, originapi.ErrRemoved)
+		h := r.joined(0)
+		must.Pass(t, h.HandIn(t.Context(), rc[1].Digest, "boot", someBoot))
+		must.Pass(t, h.attach(t.Context(), "rc0"))
+		r.origins[0].heard("rc0")
+		for _, dryRun := range []bool{true, false} {
+			result := r.collect(originapi.Retention{KeepLast: 2, Prefix: "rc", DryRun: dryRun})
+			if !slices.Equal(result.Removed, []string{"rc1"}) || !slices.Equal(result.InUse, []string{"rc0"}) ||
+				result.Origins[r.origins[1].addr].Freed < 1<<20 {
+				t.Fatalf("dry run %v: %+v", dryRun, result)
+			}
+			r.wantData(rc[1], dryRun)
+		}
+		for _, kept := range []store.Record{other, rc[0], rc[2], rc[3]} {
+			r.wantData(kept, true)
+		}
+		if boots, _ := r.origins[0].library.List(rc[1].Digest); len(boots) > 0 {
+			t.Fatal("a collected image's boots are still kept")
+		}
+		_, _, err := uploadToAll(t.Context(), r.client(keys.Publisher), "rc1", randomImage(1, 1<<20))
+		wantError(t, err, originapi.ErrRemoved)
 
-	h.detachAll()
-	eventually(t, "the detached image goes", func() bool {
-		return slices.Contains(r.collect(originapi.Retention{KeepLast: 2, Prefix: "rc"}).Removed, "rc0")
+		h.detachAll()
+		eventually(t, "the detached image goes", func() bool {
+			return slices.Contains(r.collect(originapi.Retention{KeepLast: 2, Prefix: "rc"}).Removed, "rc0")
+		})
 	})
 }
 
 // The host dies before its first report, and only one origin ever heard of the VM.
 func TestASilentHostKeepsItsImagesUntilForgotten(t *testing.T) {
-	slow.Test(t)
-	t.Parallel()
-	r := newRig(t, 2)
-	ctx := t.Context()
-	record := r.publish("rc", randomImage(1, 1<<20))
-	h := r.joined(0, r.origins[0])
-	r.awaitRow(h)
-	r.origins[1].stop()
-	_, err := h.Resolve(ctx, catalog.Ref{Name: "rc"})
-	must.Pass(t, err)
-	r.origins[0].stop()
-	h.leave()
-	r.start()
+	inBubble(t, func(t *testing.T) {
+		slow.Test(t)
+		r := newRig(t, 2)
+		ctx := t.Context()
+		record := r.publish("rc", randomImage(1, 1<<20))
+		h := r.joined(0, r.origins[0])
+		r.awaitRow(h)
+		r.origins[1].stop()
+		_, err := h.Resolve(ctx, catalog.Ref{Name: "rc"})
+		must.Pass(t, err)
+		r.origins[0].stop()
+		h.leave()
+		r.start()
 
-	operator := r.client(keys.Publisher)
-	later := r.publish("later", randomImage(2, 1<<20))
-	_, err = operator.Remove(ctx, []string{"rc", "later"})
-	must.Pass(t, err)
-	if spares := r.collect(originapi.Retention{}).Origins[r.origins[1].addr].SparedFor; len(spares) != 1 || spares[0].Host != h.addr {
-		t.Fatal(spares)
-	}
-	r.wantOnlyTheGraceToKeep(later) // the restart may have been a restore, which only that host could show
-	r.wantData(record, true)
+		operator := r.client(keys.Publisher)
+		later := r.publish("later", randomImage(2, 1<<20))
+		_, err = operator.Remove(ctx, []string{"rc", "later"})
+		must.Pass(t, err)
+		if spares := r.collect(originapi.Retention{}).Origins[r.origins[1].addr].SparedFor; len(spares) != 1 || spares[0].Host != h.addr {
+			t.Fatal(spares)
+		}
+		r.wantOnlyTheGraceToKeep(later) // the restart may have been a restore, which only that host could show
+		r.wantData(record, true)
 
-	r.origins[0].stop()
-	_, err = r.client(keys.Publisher, r.origins[1]).Collect(ctx, originapi.Retention{})
-	wantRetry(t, err)
-	r.start()
-	r.emptyTrash()
-	r.wantData(record, true)
+		r.origins[0].stop()
+		_, err = r.client(keys.Publisher, r.origins[1]).Collect(ctx, originapi.Retention{})
+		wantRetry(t, err)
+		r.start()
+		r.emptyTrash()
+		r.wantData(record, true)
 
-	if was, err := r.client(keys.Publisher).Forget(ctx, h.addr, true); err != nil || !was.Host {
-		t.Fatal(was, err)
-	}
-	r.wantOnlyTheGraceToKeep(record)
+		if was, err := r.client(keys.Publisher).Forget(ctx, h.addr, true); err != nil || !was.Host {
+			t.Fatal(was, err)
+		}
+		r.wantOnlyTheGraceToKeep(record)
+	})
 }
 
 func TestADamagedLogIsRepairedFromAPeerAndFreesNothing(t *testing.T) {
@@ -136,35 +138,37 @@ func TestADamagedLogIsRepairedFromAPeerAndFreesNothing(t *testing.T) {
 }
 
 func TestKeepLastSparesWhatATagCanBeRolledBackTo(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1)
-	for i := range 6 {
-		r.publishTagged(fmt.Sprint("rc", i), numbered(i), "latest")
-	}
-	if old := r.collect(originapi.Retention{KeepLast: 1}); !slices.Equal(old.Removed, []string{"rc0", "rc1"}) || len(old.WasTagged) != originapi.DefaultKeepTagged {
-		t.Fatalf("gc did %+v", old)
-	}
-	must.Pass(t, r.tagLatest("rc2", 0))
-	if old := r.collect(originapi.Retention{KeepLast: 1, KeepTagged: new(0)}); !slices.Equal(old.Removed, []string{"rc3", "rc4"}) || !slices.Equal(old.Tagged, []string{"rc2"}) {
-		t.Errorf("with no earlier image kept, gc did %+v", old)
-	}
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		for i := range 6 {
+			r.publishTagged(fmt.Sprint("rc", i), numbered(i), "latest")
+		}
+		if old := r.collect(originapi.Retention{KeepLast: 1}); !slices.Equal(old.Removed, []string{"rc0", "rc1"}) || len(old.WasTagged) != originapi.DefaultKeepTagged {
+			t.Fatalf("gc did %+v", old)
+		}
+		must.Pass(t, r.tagLatest("rc2", 0))
+		if old := r.collect(originapi.Retention{KeepLast: 1, KeepTagged: new(0)}); !slices.Equal(old.Removed, []string{"rc3", "rc4"}) || !slices.Equal(old.Tagged, []string{"rc2"}) {
+			t.Errorf("with no earlier image kept, gc did %+v", old)
+		}
+	})
 }
 
 func TestRemoveIsAllOrNothing(t *testing.T) {
-	slow.Test(t)
-	t.Parallel()
-	r := newRig(t, 2)
-	r.publish("rc", tinyImage)
-	operator := r.client(keys.Publisher)
-	_, err := operator.Remove(t.Context(), []string{"rc", "typo"})
-	wantError(t, err, originapi.ErrNotFound)
-	r.origins[1].stop()
-	_, err = operator.Remove(t.Context(), []string{"rc"})
-	wantRetry(t, err)
-	r.start()
-	if _, err := r.gives("rc"); err != nil || !r.origins[0].has("rc") {
-		t.Fatal("a refused removal removed the image")
-	}
+	inBubble(t, func(t *testing.T) {
+		slow.Test(t)
+		r := newRig(t, 2)
+		r.publish("rc", tinyImage)
+		operator := r.client(keys.Publisher)
+		_, err := operator.Remove(t.Context(), []string{"rc", "typo"})
+		wantError(t, err, originapi.ErrNotFound)
+		r.origins[1].stop()
+		_, err = operator.Remove(t.Context(), []string{"rc"})
+		wantRetry(t, err)
+		r.start()
+		if _, err := r.gives("rc"); err != nil || !r.origins[0].has("rc") {
+			t.Fatal("a refused removal removed the image")
+		}
+	})
 }
 
 // Each release shares half its bytes with one that is being collected, while an attach races its removal.
@@ -212,17 +216,18 @@ func TestCollectBesidePublishesAndAttaches(t *testing.T) {
 }
 
 func TestKeepLastCountsReleasesThatOnlyAnotherOriginHolds(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2)
-	r.publish("old", tinyImage)
-	r.origins[0].disk.(*crashfs.FS).SetHook(func(op crashfs.Op) error {
-		if op.Changes() && strings.Contains(op.Path, "/incoming/") { // so that it cannot copy the image
-			return syscall.ENOSPC
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 2)
+		r.publish("old", tinyImage)
+		r.origins[0].disk.(*crashfs.FS).SetHook(func(op crashfs.Op) error {
+			if op.Changes() && strings.Contains(op.Path, "/incoming/") { // so that it cannot copy the image
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		r.origins[1].publishLocally("new", randomImage(1, 4096))
+		if old := r.collect(originapi.Retention{KeepLast: 1}); !slices.Equal(old.Removed, []string{"old"}) || r.origins[0].has("new") {
+			t.Errorf("gc removed %v", old.Removed)
 		}
-		return nil
 	})
-	r.origins[1].publishLocally("new", randomImage(1, 4096))
-	if old := r.collect(originapi.Retention{KeepLast: 1}); !slices.Equal(old.Removed, []string{"old"}) || r.origins[0].has("new") {
-		t.Errorf("gc removed %v", old.Removed)
-	}
 }

@@ -14,63 +14,66 @@ import (
 )
 
 func TestAContributorMakesNoMemberOfAnOriginThatItNames(t *testing.T) {
-	slow.Test(t)
-	t.Parallel()
-	r := planFarm(t, 2, 0)
-	for _, s := range r.origins { // two farms with one key
-		s.peers = []string{s.addr}
-		s.start()
-	}
-	ring := must.Get(r.ring.IssueTo(keys.Holder{Role: keys.Contributor, Prefix: "failed-"}))
-	job := must.Get(originapi.NewClient([]string{r.origins[0].addr, r.origins[1].addr}, ring, keys.Contributor))
-	defer job.Close()
-	if _, _, err := uploadToAll(t.Context(), job, "failed-0", tinyImage); err == nil || !strings.Contains(err.Error(), "is no member") {
-		t.Errorf("the upload ended with %v", err)
-	}
-	for i, s := range r.origins {
-		if slices.Contains(s.otherMembers(), r.origins[1-i].addr) || s.catalog.Farm() != "" {
-			t.Errorf("origin %d has the other as a member", i)
+	inBubble(t, func(t *testing.T) {
+		slow.Test(t)
+		r := planFarm(t, 2, 0)
+		for _, s := range r.origins { // two farms with one key
+			s.peers = []string{s.addr}
+			s.start()
 		}
-	}
+		ring := must.Get(r.ring.IssueTo(keys.Holder{Role: keys.Contributor, Prefix: "failed-"}))
+		job := must.Get(originapi.NewClient([]string{r.origins[0].addr, r.origins[1].addr}, ring, keys.Contributor))
+		defer job.Close()
+		if _, _, err := uploadToAll(t.Context(), job, "failed-0", tinyImage); err == nil || !strings.Contains(err.Error(), "is no member") {
+			t.Errorf("the upload ended with %v", err)
+		}
+		for i, s := range r.origins {
+			if slices.Contains(s.otherMembers(), r.origins[1-i].addr) || s.catalog.Farm() != "" {
+				t.Errorf("origin %d has the other as a member", i)
+			}
+		}
+	})
 }
 
 // The client here leaves every check to the origins.
 func TestAContributorOnlyAddsImagesUnderItsPrefix(t *testing.T) {
-	t.Parallel()
-	r, ctx := newRig(t, 2), t.Context()
-	ring := must.Get(r.ring.IssueTo(keys.Holder{Role: keys.Contributor, Prefix: "failed-"}))
-	job := must.Get(originapi.NewClient([]string{r.origins[0].addr, r.origins[1].addr}, ring, keys.Contributor))
-	defer job.Close()
-	release := r.publish("rc", randomImage(1, 4096))
-	record, _, err := uploadToAll(ctx, job, "failed-1", tinyImage)
-	if err != nil || !record.Commit || !r.origins[0].has("failed-1") || !r.origins[1].has("failed-1") {
-		t.Fatalf("it added %+v (%v)", record, err)
-	}
-	_, _, outside := uploadToAll(ctx, job, "rc2", tinyImage)
-	_, tag := job.Tag(ctx, catalog.Tagging{Tag: "failed-tag", Image: catalog.Ref{Name: "failed-1"}}, 0)
-	_, remove := job.Remove(ctx, []string{"failed-1"})
-	_, retire := job.Collect(ctx, originapi.Retention{KeepLast: 1})
-	_, collect := job.Collect(ctx, originapi.Retention{})
-	_, forget := job.Forget(ctx, "host.invalid:1", true)
-	_, _, tagged := uploadTagged(ctx, job, 0, "failed-2", tinyImage, "failed-tag")
-	for _, err := range []error{outside, tag, remove, retire, collect, forget, tagged, job.Pardon(ctx), job.HandIn(ctx, release.Digest, "boot", someBoot)} {
-		wantError(t, err, originapi.ErrRefused)
-	}
-	if all := must.Get(job.List(ctx)); len(all.Images) != 2 || len(all.Tags) > 0 {
-		t.Errorf("the farm has %+v", all)
-	}
+	inBubble(t, func(t *testing.T) {
+		r, ctx := newRig(t, 2), t.Context()
+		ring := must.Get(r.ring.IssueTo(keys.Holder{Role: keys.Contributor, Prefix: "failed-"}))
+		job := must.Get(originapi.NewClient([]string{r.origins[0].addr, r.origins[1].addr}, ring, keys.Contributor))
+		defer job.Close()
+		release := r.publish("rc", randomImage(1, 4096))
+		record, _, err := uploadToAll(ctx, job, "failed-1", tinyImage)
+		if err != nil || !record.Commit || !r.origins[0].has("failed-1") || !r.origins[1].has("failed-1") {
+			t.Fatalf("it added %+v (%v)", record, err)
+		}
+		_, _, outside := uploadToAll(ctx, job, "rc2", tinyImage)
+		_, tag := job.Tag(ctx, catalog.Tagging{Tag: "failed-tag", Image: catalog.Ref{Name: "failed-1"}}, 0)
+		_, remove := job.Remove(ctx, []string{"failed-1"})
+		_, retire := job.Collect(ctx, originapi.Retention{KeepLast: 1})
+		_, collect := job.Collect(ctx, originapi.Retention{})
+		_, forget := job.Forget(ctx, "host.invalid:1", true)
+		_, _, tagged := uploadTagged(ctx, job, 0, "failed-2", tinyImage, "failed-tag")
+		for _, err := range []error{outside, tag, remove, retire, collect, forget, tagged, job.Pardon(ctx), job.HandIn(ctx, release.Digest, "boot", someBoot)} {
+			wantError(t, err, originapi.ErrRefused)
+		}
+		if all := must.Get(job.List(ctx)); len(all.Images) != 2 || len(all.Tags) > 0 {
+			t.Errorf("the farm has %+v", all)
+		}
+	})
 }
 
 func TestOriginsFinishAContributorsPublishThatBrokeOff(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1)
-	ring := must.Get(r.ring.IssueTo(keys.Holder{Role: keys.Contributor, Prefix: "job-"}))
-	job := must.Get(originapi.NewClient([]string{r.origins[0].addr}, ring, keys.Contributor))
-	defer job.Close()
-	mend := r.origins[0].failOn(writesRecord)
-	if _, _, err := uploadToAll(t.Context(), job, "job-1", tinyImage); !errors.Is(err, originapi.ErrUnknown) || r.origins[0].has("job-1") {
-		t.Fatalf("with its name bound and no record, the publish gave %v", err)
-	}
-	mend()
-	eventually(t, "the origin has finished it", func() bool { return r.origins[0].catalog.Holds("job-1") })
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		ring := must.Get(r.ring.IssueTo(keys.Holder{Role: keys.Contributor, Prefix: "job-"}))
+		job := must.Get(originapi.NewClient([]string{r.origins[0].addr}, ring, keys.Contributor))
+		defer job.Close()
+		mend := r.origins[0].failOn(writesRecord)
+		if _, _, err := uploadToAll(t.Context(), job, "job-1", tinyImage); !errors.Is(err, originapi.ErrUnknown) || r.origins[0].has("job-1") {
+			t.Fatalf("with its name bound and no record, the publish gave %v", err)
+		}
+		mend()
+		eventually(t, "the origin has finished it", func() bool { return r.origins[0].catalog.Holds("job-1") })
+	})
 }

@@ -16,97 +16,100 @@ import (
 )
 
 func TestEmptyOriginCatchesUp(t *testing.T) {
-	slow.Test(t)
-	t.Parallel()
-	r := newRig(t, 2)
-	full, empty := r.origins[0], r.origins[1]
-	ctx := t.Context()
-	live, removed := r.publish("live", randomImage(1, 4<<20)), r.publish("removed", randomImage(2, 1<<20))
-	h := r.joined(0)
-	must.Pass(t, h.HandIn(ctx, live.Digest, "boot", someBoot))
-	must.Pass(t, h.attach(ctx, "removed"))
-	eventually(t, "the boot is on the origin that stays", func() bool {
-		boots, _ := full.library.List(live.Digest)
-		return len(boots) == 1
-	})
-	full.heard("removed")
-	h.leave()
-	_, err := r.client(keys.Publisher).Remove(ctx, []string{"removed"})
-	must.Pass(t, err)
+	inBubble(t, func(t *testing.T) {
+		slow.Test(t)
+		r := newRig(t, 2)
+		full, empty := r.origins[0], r.origins[1]
+		ctx := t.Context()
+		live, removed := r.publish("live", randomImage(1, 4<<20)), r.publish("removed", randomImage(2, 1<<20))
+		h := r.joined(0)
+		must.Pass(t, h.HandIn(ctx, live.Digest, "boot", someBoot))
+		must.Pass(t, h.attach(ctx, "removed"))
+		eventually(t, "the boot is on the origin that stays", func() bool {
+			boots, _ := full.library.List(live.Digest)
+			return len(boots) == 1
+		})
+		full.heard("removed")
+		h.leave()
+		_, err := r.client(keys.Publisher).Remove(ctx, []string{"removed"})
+		must.Pass(t, err)
 
-	full.stop()
-	empty.stop()
-	empty.disk, empty.peers = crashfs.New(2), []string{full.addr, empty.addr}
-	empty.start()
-	alone := r.client(keys.Publisher, empty)
-	_, err = alone.Resolve(ctx, catalog.Ref{Name: "live"})
-	wantRetry(t, err)
-	_, _, err = uploadToAll(ctx, alone, "live", randomImage(3, 4096))
-	wantRetry(t, err)
-	_, err = alone.Collect(ctx, originapi.Retention{})
-	wantRetry(t, err)
+		full.stop()
+		empty.stop()
+		empty.disk, empty.peers = crashfs.New(2), []string{full.addr, empty.addr}
+		empty.start()
+		alone := r.client(keys.Publisher, empty)
+		_, err = alone.Resolve(ctx, catalog.Ref{Name: "live"})
+		wantRetry(t, err)
+		_, _, err = uploadToAll(ctx, alone, "live", randomImage(3, 4096))
+		wantRetry(t, err)
+		_, err = alone.Collect(ctx, originapi.Retention{})
+		wantRetry(t, err)
 
-	r.start()
-	eventually(t, "the image resolves", func() bool {
-		image, err := alone.Resolve(ctx, catalog.Ref{Name: "live"})
-		if err != nil {
-			wantRetry(t, err)
-		}
-		return image.Record == live
+		r.start()
+		eventually(t, "the image resolves", func() bool {
+			image, err := alone.Resolve(ctx, catalog.Ref{Name: "live"})
+			if err != nil {
+				wantRetry(t, err)
+			}
+			return image.Record == live
+		})
+		eventually(t, "the profile and the removed image that a VM stands on arrive", func() bool {
+			boots, _ := empty.library.List(live.Digest)
+			return len(boots) == 1 && empty.has("live") && empty.hasData(removed)
+		})
+		_, err = alone.Resolve(ctx, catalog.Ref{Name: "removed"})
+		wantError(t, err, originapi.ErrRemoved)
+		r.emptyTrash()
+		r.wantData(removed, true)
 	})
-	eventually(t, "the profile and the removed image that a VM stands on arrive", func() bool {
-		boots, _ := empty.library.List(live.Digest)
-		return len(boots) == 1 && empty.has("live") && empty.hasData(removed)
-	})
-	_, err = alone.Resolve(ctx, catalog.Ref{Name: "removed"})
-	wantError(t, err, originapi.ErrRemoved)
-	r.emptyTrash()
-	r.wantData(removed, true)
 }
 
 func TestARestartedOriginWaitsForItsPeerEvenWithNoList(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2)
-	r.origins[0].publishLocally("first", randomImage(1, 1<<20))
-	eventually(t, "the first image is copied", func() bool { return r.origins[1].has("first") })
-	r.origins[0].stop()
-	r.origins[1].peers = nil
-	r.origins[1].restart()
-	_, err := r.client(keys.Node, r.origins[1]).Resolve(t.Context(), catalog.Ref{Name: "second"})
-	wantRetry(t, err)
-	r.start()
-	r.origins[0].publishLocally("second", randomImage(2, 1<<20))
-	eventually(t, "the second image is copied", func() bool { return r.origins[1].has("second") })
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 2)
+		r.origins[0].publishLocally("first", randomImage(1, 1<<20))
+		eventually(t, "the first image is copied", func() bool { return r.origins[1].has("first") })
+		r.origins[0].stop()
+		r.origins[1].peers = nil
+		r.origins[1].restart()
+		_, err := r.client(keys.Node, r.origins[1]).Resolve(t.Context(), catalog.Ref{Name: "second"})
+		wantRetry(t, err)
+		r.start()
+		r.origins[0].publishLocally("second", randomImage(2, 1<<20))
+		eventually(t, "the second image is copied", func() bool { return r.origins[1].has("second") })
+	})
 }
 
 func TestOldDiskDoesNotBringARemovedNameBack(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2)
-	current, old := r.origins[0], r.origins[1]
-	ctx := t.Context()
-	r.publish("rc", randomImage(1, 1<<20))
-	backup := old.backup()
-	_, err := r.client(keys.Publisher).Remove(ctx, []string{"rc"})
-	must.Pass(t, err)
-	h := r.joined(0)
-	eventually(t, "the host hears of the removal", func() bool { return len(h.ledger.Page().Removed) == 1 })
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 2)
+		current, old := r.origins[0], r.origins[1]
+		ctx := t.Context()
+		r.publish("rc", randomImage(1, 1<<20))
+		backup := old.backup()
+		_, err := r.client(keys.Publisher).Remove(ctx, []string{"rc"})
+		must.Pass(t, err)
+		h := r.joined(0)
+		eventually(t, "the host hears of the removal", func() bool { return len(h.ledger.Page().Removed) == 1 })
 
-	current.stop()
-	old.stop()
-	old.disk = backup
-	old.start()
-	_, err = h.Resolve(ctx, catalog.Ref{Name: "rc"})
-	wantError(t, err, originapi.ErrRemoved)
-	if image, err := r.joined(1).Resolve(ctx, catalog.Ref{Name: "rc"}); err != nil || !image.Unsure {
-		t.Fatalf("a host that cannot know of the removal got %+v (%v)", image, err)
-	}
-
-	current.start()
-	eventually(t, "the tombstone is copied", func() bool { return !old.has("rc") })
-	for _, s := range r.origins {
-		_, err = r.client(keys.Node, s).Resolve(ctx, catalog.Ref{Name: "rc"})
+		current.stop()
+		old.stop()
+		old.disk = backup
+		old.start()
+		_, err = h.Resolve(ctx, catalog.Ref{Name: "rc"})
 		wantError(t, err, originapi.ErrRemoved)
-	}
+		if image, err := r.joined(1).Resolve(ctx, catalog.Ref{Name: "rc"}); err != nil || !image.Unsure {
+			t.Fatalf("a host that cannot know of the removal got %+v (%v)", image, err)
+		}
+
+		current.start()
+		eventually(t, "the tombstone is copied", func() bool { return !old.has("rc") })
+		for _, s := range r.origins {
+			_, err = r.client(keys.Node, s).Resolve(ctx, catalog.Ref{Name: "rc"})
+			wantError(t, err, originapi.ErrRemoved)
+		}
+	})
 }
 
 // flipByte damages the middle of the largest file in a folder.

@@ -10,17 +10,18 @@ import (
 )
 
 func TestAnOriginWithoutDescriptorsRefusesNoPiece(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1)
-	s, record := r.origins[0], r.publish("rc", tinyImage)
-	var failures atomic.Int32
-	s.disk.(*crashfs.FS).SetHook(func(op crashfs.Op) error {
-		if strings.HasSuffix(op.Path, ".pack") && failures.Add(1) <= 20 {
-			return syscall.EMFILE
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		s, record := r.origins[0], r.publish("rc", tinyImage)
+		var failures atomic.Int32
+		s.disk.(*crashfs.FS).SetHook(func(op crashfs.Op) error {
+			if strings.HasSuffix(op.Path, ".pack") && failures.Add(1) <= 20 {
+				return syscall.EMFILE
+			}
+			return nil
+		})
+		if _, err := s.read(record.Digest); err != nil || failures.Load() <= 20 {
+			t.Errorf("after %d tries: %v", failures.Load(), err)
 		}
-		return nil
 	})
-	if _, err := s.read(record.Digest); err != nil || failures.Load() <= 20 {
-		t.Errorf("after %d tries: %v", failures.Load(), err)
-	}
 }

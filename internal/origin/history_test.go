@@ -119,41 +119,43 @@ func TestOneMemberIsEnoughToKeepAChangeThroughAPowerCut(t *testing.T) {
 }
 
 func TestAFalseReceiptStopsNothing(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1)
-	r.publishTagged("rc", tinyImage, "latest")
-	h := r.joined(0)
-	r.awaitReceipt(h)
-	receipt := h.ledger.Page().Receipt
-	receipt.Number++
-	for _, signature := range []string{"", receipt.Signature, must.Get(r.ring.Issue(keys.Node)).Sign(keys.Node, receipt.Claim())} {
-		receipt.Signature = signature
-		must.Pass(t, h.ledger.Keep(receipt), h.attach(t.Context(), "latest"))
-	}
-	r.publish("next", numbered(1))
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		r.publishTagged("rc", tinyImage, "latest")
+		h := r.joined(0)
+		r.awaitReceipt(h)
+		receipt := h.ledger.Page().Receipt
+		receipt.Number++
+		for _, signature := range []string{"", receipt.Signature, must.Get(r.ring.Issue(keys.Node)).Sign(keys.Node, receipt.Claim())} {
+			receipt.Signature = signature
+			must.Pass(t, h.ledger.Keep(receipt), h.attach(t.Context(), "latest"))
+		}
+		r.publish("next", numbered(1))
+	})
 }
 
 func TestAnOriginWithNoMajorityGivesNamesUnconfirmedAndNoTag(t *testing.T) {
-	t.Parallel()
-	r, ctx := newFarm(t, 2, 1), t.Context()
-	r.publishTagged("rc", tinyImage, "latest")
-	r.awaitLatest("rc")
-	r.stop()
-	alone := r.origins[0]
-	alone.start()
-	h := r.joined(0)
-	image, err := h.Resolve(ctx, catalog.Ref{Name: "rc"})
-	if must.Pass(t, err); !image.Unsure {
-		t.Error("the name is given as confirmed")
-	}
-	must.Get(alone.read(image.Digest))
-	for _, word := range []string{"latest", "unheard-of"} {
-		_, err := r.client(keys.Node, alone).Resolve(ctx, catalog.Ref{Name: word})
-		wantRetry(t, err)
-	}
-	if all, _ := r.client(keys.Publisher).List(ctx); len(all.Images) != 1 || all.Doubt == "" {
-		t.Errorf("it lists %+v, with the doubt %q", all.Images, all.Doubt)
-	}
+	inBubble(t, func(t *testing.T) {
+		r, ctx := newFarm(t, 2, 1), t.Context()
+		r.publishTagged("rc", tinyImage, "latest")
+		r.awaitLatest("rc")
+		r.stop()
+		alone := r.origins[0]
+		alone.start()
+		h := r.joined(0)
+		image, err := h.Resolve(ctx, catalog.Ref{Name: "rc"})
+		if must.Pass(t, err); !image.Unsure {
+			t.Error("the name is given as confirmed")
+		}
+		must.Get(alone.read(image.Digest))
+		for _, word := range []string{"latest", "unheard-of"} {
+			_, err := r.client(keys.Node, alone).Resolve(ctx, catalog.Ref{Name: word})
+			wantRetry(t, err)
+		}
+		if all, _ := r.client(keys.Publisher).List(ctx); len(all.Images) != 1 || all.Doubt == "" {
+			t.Errorf("it lists %+v, with the doubt %q", all.Images, all.Doubt)
+		}
+	})
 }
 
 func TestAnOriginThatCannotConfirmALookupPassesItOn(t *testing.T) {

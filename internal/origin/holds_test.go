@@ -23,56 +23,59 @@ func (s *site) awaitHold(silent bool) {
 }
 
 func TestAHeldImageOutlastsRmGcAndARestart(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1)
-	record, reader := r.publish("rc", tinyImage), r.client(keys.Reader)
-	_, release, err := reader.Hold(t.Context(), originapi.Hold{Name: "rc"})
-	must.Pass(t, err)
-	defer release()
-	must.Pass(t, r.remove("rc"))
-	r.origins[0].restart()
-	r.origins[0].awaitHold(false)
-	if collected := r.emptyTrash(); !slices.Equal(collected.StillRead, []string{"rc"}) {
-		t.Errorf("gc did %+v", collected)
-	}
-	r.wantData(record, true)
-	if _, _, err := reader.Hold(t.Context(), originapi.Hold{Name: "rc"}); !errors.Is(err, store.ErrRemoved) {
-		t.Errorf("a first hold on a removed image gives %v", err)
-	}
-	release()
-	eventually(t, "the hold ends", func() bool { return len(originapi.Reading(r.origins[0].holds.readers(), 0)) == 0 })
-	r.emptyTrash()
-	r.wantData(record, false)
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		record, reader := r.publish("rc", tinyImage), r.client(keys.Reader)
+		_, release, err := reader.Hold(t.Context(), originapi.Hold{Name: "rc"})
+		must.Pass(t, err)
+		defer release()
+		must.Pass(t, r.remove("rc"))
+		r.origins[0].restart()
+		r.origins[0].awaitHold(false)
+		if collected := r.emptyTrash(); !slices.Equal(collected.StillRead, []string{"rc"}) {
+			t.Errorf("gc did %+v", collected)
+		}
+		r.wantData(record, true)
+		if _, _, err := reader.Hold(t.Context(), originapi.Hold{Name: "rc"}); !errors.Is(err, store.ErrRemoved) {
+			t.Errorf("a first hold on a removed image gives %v", err)
+		}
+		release()
+		eventually(t, "the hold ends", func() bool { return len(originapi.Reading(r.origins[0].holds.readers(), 0)) == 0 })
+		r.emptyTrash()
+		r.wantData(record, false)
+	})
 }
 
 func TestAHoldThatBreaksOffCountsUnlessTheGraceIsShortened(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1)
-	record, reader := r.publish("rc", tinyImage), r.client(keys.Reader)
-	_, release, err := reader.Hold(t.Context(), originapi.Hold{Name: "rc"})
-	must.Pass(t, err)
-	defer release()
-	reader.Close()
-	r.origins[0].awaitHold(true)
-	must.Pass(t, r.remove("rc"))
-	r.collect(originapi.Retention{})
-	r.wantData(record, true)
-	r.emptyTrash()
-	r.wantData(record, false)
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		record, reader := r.publish("rc", tinyImage), r.client(keys.Reader)
+		_, release, err := reader.Hold(t.Context(), originapi.Hold{Name: "rc"})
+		must.Pass(t, err)
+		defer release()
+		reader.Close()
+		r.origins[0].awaitHold(true)
+		must.Pass(t, r.remove("rc"))
+		r.collect(originapi.Retention{})
+		r.wantData(record, true)
+		r.emptyTrash()
+		r.wantData(record, false)
+	})
 }
 
 func TestRetentionSparesTheBaseOfARunningPublish(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2)
-	base := r.publish("base", tinyImage)
-	r.publish("nightly", randomImage(1, 4096))
-	u := must.Get(upload.Start(t.Context(), r.client(keys.Publisher), upload.Options{Name: "next"}))
-	defer u.Close()
-	must.Get(u.BuildOn(t.Context(), "base"))
-	if collected := r.collect(originapi.Retention{KeepLast: 1, Grace: new(time.Duration(0))}); len(collected.Removed) > 0 {
-		t.Errorf("gc did %+v", collected)
-	}
-	r.wantData(base, true)
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 2)
+		base := r.publish("base", tinyImage)
+		r.publish("nightly", randomImage(1, 4096))
+		u := must.Get(upload.Start(t.Context(), r.client(keys.Publisher), upload.Options{Name: "next"}))
+		defer u.Close()
+		must.Get(u.BuildOn(t.Context(), "base"))
+		if collected := r.collect(originapi.Retention{KeepLast: 1, Grace: new(time.Duration(0))}); len(collected.Removed) > 0 {
+			t.Errorf("gc did %+v", collected)
+		}
+		r.wantData(base, true)
+	})
 }
 
 func TestHoldsLapseAndAReadersKeyCannotFillTheStore(t *testing.T) {
@@ -111,13 +114,14 @@ func TestAReadersKeyKeepsOnlySoManyNamesFromRetention(t *testing.T) {
 }
 
 func TestASweepThatListsNoHoldsFreesNoHeldImage(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1)
-	s, record := r.origins[0], r.publish("rc", tinyImage)
-	must.Get(s.holds.take(caller{}, record, s.isRemoved))(false)
-	must.Pass(t, r.remove("rc"))
-	sweep := catalog.Sweep{Removals: 1, Runs: []string{s.farm.run}, Grace: catalog.DefaultGrace}
-	if swept := must.Get(s.change(s.holdLease(t.Context()), catalog.Command{Sweep: &sweep})).Swept; !slices.Equal(swept.Read, []string{"rc"}) {
-		t.Errorf("the sweep did %+v", swept)
-	}
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		s, record := r.origins[0], r.publish("rc", tinyImage)
+		must.Get(s.holds.take(caller{}, record, s.isRemoved))(false)
+		must.Pass(t, r.remove("rc"))
+		sweep := catalog.Sweep{Removals: 1, Runs: []string{s.farm.run}, Grace: catalog.DefaultGrace}
+		if swept := must.Get(s.change(s.holdLease(t.Context()), catalog.Command{Sweep: &sweep})).Swept; !slices.Equal(swept.Read, []string{"rc"}) {
+			t.Errorf("the sweep did %+v", swept)
+		}
+	})
 }

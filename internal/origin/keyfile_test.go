@@ -1,7 +1,6 @@
 package origin
 
 import (
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,6 +9,7 @@ import (
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/loopback"
+	"swarmboot/test/memnet"
 	"swarmboot/test/must"
 )
 
@@ -17,7 +17,7 @@ func TestAnOriginShowsThatItCannotUseItsNewKey(t *testing.T) {
 	t.Parallel()
 	path := filepath.Join(t.TempDir(), "key")
 	must.Do(must.Get(keys.Generate()).Save(path))
-	o := must.Get(Start(Config{Store: "/store", FS: crashfs.New(1), Listener: must.Get(net.Listen("tcp", loopback.Own())),
+	o := must.Get(Start(Config{Store: "/store", FS: crashfs.New(1), Listener: must.Get(memnet.Listen("tcp", loopback.Own())),
 		Keys: must.Get(keys.Load(path)), Log: quiet}))
 	defer o.Close()
 	shows := func() bool { return strings.Contains(strings.Join(o.Health().Problems, ""), "keeps its old key") }

@@ -13,6 +13,7 @@ import (
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/test/loopback"
+	"swarmboot/test/memnet"
 	"swarmboot/test/must"
 )
 
@@ -24,7 +25,7 @@ type lateLine struct {
 }
 
 func newLateLine(t *testing.T, to string, writes int32) *lateLine {
-	listener := must.Get(net.Listen("tcp", loopback.Own()))
+	listener := must.Get(memnet.Listen("tcp", loopback.Own()))
 	l := &lateLine{addr: listener.Addr().String(), stalled: make(chan struct{}), resume: make(chan struct{})}
 	l.left.Store(writes)
 	var carriers sync.WaitGroup
@@ -35,7 +36,7 @@ func newLateLine(t *testing.T, to string, writes int32) *lateLine {
 			if err != nil {
 				return
 			}
-			origin := must.Get(net.Dial("tcp", to))
+			origin := must.Get(memnet.Dial(context.Background(), "tcp", to))
 			context.AfterFunc(t.Context(), func() { command.Close(); origin.Close() })
 			carriers.Go(func() { _, _ = io.Copy(command, origin) })
 			carriers.Go(func() { l.carry(t.Context(), origin, command) })

@@ -26,19 +26,20 @@ func TestALargeFarmReportsNoFasterThanAnOriginCanAfford(t *testing.T) {
 }
 
 func TestHostsLearnFromEachOtherWhileEitherOriginIsDown(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2)
-	r.origins[0].stop()
-	for image := range byte(2) { // each prefers another origin
-		var news profile.News
-		for guest := range uint64(2) {
-			report := profile.Report{Digest: [32]byte{image}, Reads: map[uint64]profile.Offsets{guest: {8192, 4096}}}
-			var err error
-			news, _, err = r.client(keys.Node).Learn(t.Context(), report)
-			must.Pass(t, err)
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 2)
+		r.origins[0].stop()
+		for image := range byte(2) { // each prefers another origin
+			var news profile.News
+			for guest := range uint64(2) {
+				report := profile.Report{Digest: [32]byte{image}, Reads: map[uint64]profile.Offsets{guest: {8192, 4096}}}
+				var err error
+				news, _, err = r.client(keys.Node).Learn(t.Context(), report)
+				must.Pass(t, err)
+			}
+			if !slices.Equal(news.Listed, profile.Offsets{8192, 4096}) {
+				t.Errorf("the second host heard %+v", news)
+			}
 		}
-		if !slices.Equal(news.Listed, profile.Offsets{8192, 4096}) {
-			t.Errorf("the second host heard %+v", news)
-		}
-	}
+	})
 }

@@ -38,32 +38,34 @@ func (s stalling) Finish(ctx context.Context, r store.Record) (store.Record, err
 }
 
 func TestGCBesideAPublishFreesOnlyWhatThatDoesNotReuse(t *testing.T) {
-	t.Parallel()
-	r, reused := newRig(t, 2), randomImage(1, 1<<20)
-	r.publish("reused", reused)
-	other := r.publish("other", randomImage(2, 1<<20))
-	must.Pass(t, r.remove("reused"), r.remove("other"))
-	gc := func() { must.Get(r.client(keys.Publisher).Collect(t.Context(), originapi.Retention{})) }
-	must.Get(publish.Run(t.Context(), publish.Config{Stream: bytes.NewReader(append(reused, randomImage(3, 4<<20)...)), Name: "new",
-		To: func(ctx context.Context) (publish.Destination, error) {
-			u, err := upload.Start(ctx, r.client(keys.Publisher), upload.Options{})
-			return stalling{u, gc}, err
-		}}))
-	for _, s := range r.origins {
-		if !s.has("new") || s.hasData(other) {
-			t.Errorf("%s has the new image: %v, and the removed one: %v", s.addr, s.has("new"), s.hasData(other))
+	inBubble(t, func(t *testing.T) {
+		r, reused := newRig(t, 2), randomImage(1, 1<<20)
+		r.publish("reused", reused)
+		other := r.publish("other", randomImage(2, 1<<20))
+		must.Pass(t, r.remove("reused"), r.remove("other"))
+		gc := func() { must.Get(r.client(keys.Publisher).Collect(t.Context(), originapi.Retention{})) }
+		must.Get(publish.Run(t.Context(), publish.Config{Stream: bytes.NewReader(append(reused, randomImage(3, 4<<20)...)), Name: "new",
+			To: func(ctx context.Context) (publish.Destination, error) {
+				u, err := upload.Start(ctx, r.client(keys.Publisher), upload.Options{})
+				return stalling{u, gc}, err
+			}}))
+		for _, s := range r.origins {
+			if !s.has("new") || s.hasData(other) {
+				t.Errorf("%s has the new image: %v, and the removed one: %v", s.addr, s.has("new"), s.hasData(other))
+			}
 		}
-	}
+	})
 }
 
 func TestContributorsHoldUpNoRelease(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1)
-	contributor := context.WithValue(t.Context(), callerKey{}, caller{Holder: keys.Holder{Role: keys.Contributor}})
-	for i := range maxLeases {
-		r.origins[0].holdLeaseAs(contributor, fmt.Sprint(i))
-	}
-	r.origins[0].holdLease(t.Context())
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		contributor := context.WithValue(t.Context(), callerKey{}, caller{Holder: keys.Holder{Role: keys.Contributor}})
+		for i := range maxLeases {
+			r.origins[0].holdLeaseAs(contributor, fmt.Sprint(i))
+		}
+		r.origins[0].holdLease(t.Context())
+	})
 }
 
 // bootableAndUnread returns an origin that has recorded the farm's second image, which is only bootable, and has not read it.
@@ -110,18 +112,19 @@ func TestAnOriginThatWasDroppedBetweenTheStagesReadsBeforeItCounts(t *testing.T)
 }
 
 func TestNoNameIsBoundToPiecesThatGCHasFreed(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1)
-	s, record := r.origins[0], r.publish("old", randomImage(1, 1<<20))
-	u := must.Get(upload.Start(t.Context(), r.client(keys.Publisher), upload.Options{})) // its lease keeps nothing, as if it had been lost
-	defer u.Close()
-	must.Pass(t, r.remove("old"))
-	must.Get(r.client(keys.Publisher).Collect(t.Context(), originapi.Retention{}))
-	record.Name = "new"
-	_, err := u.Finish(t.Context(), record)
-	if _, unbound := s.catalog.Image("new"); !retry.Worthwhile(err) || !errors.Is(unbound, store.ErrNotFound) {
-		t.Errorf("the publish gave %v, and its name %v", err, unbound)
-	}
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		s, record := r.origins[0], r.publish("old", randomImage(1, 1<<20))
+		u := must.Get(upload.Start(t.Context(), r.client(keys.Publisher), upload.Options{})) // its lease keeps nothing, as if it had been lost
+		defer u.Close()
+		must.Pass(t, r.remove("old"))
+		must.Get(r.client(keys.Publisher).Collect(t.Context(), originapi.Retention{}))
+		record.Name = "new"
+		_, err := u.Finish(t.Context(), record)
+		if _, unbound := s.catalog.Image("new"); !retry.Worthwhile(err) || !errors.Is(unbound, store.ErrNotFound) {
+			t.Errorf("the publish gave %v, and its name %v", err, unbound)
+		}
+	})
 }
 
 // holdLease keeps a lease open until ctx ends, and returns a publisher's request that names it.
@@ -144,48 +147,52 @@ func (s *site) holdLeaseAs(ctx context.Context, id string) *http.Request {
 }
 
 func TestGCSaysWhichPublishItWaitsFor(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1)
-	s := r.origins[0]
-	defer must.Get(s.store.Pin(t.Context()))()
-	ctx, giveUp := context.WithCancelCause(t.Context())
-	defer giveUp(nil)
-	_, err := r.client(keys.Publisher).Collect(ctx, originapi.Retention{Waiting: giveUp})
-	want := "origin " + s.addr + ": gc has to wait for the publishes under way: one with --store on the origin's machine"
-	if said := fmt.Sprint(context.Cause(ctx)); err == nil || !strings.HasPrefix(said, want) {
-		t.Errorf("gc said %q, and gave %v", said, err)
-	}
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		s := r.origins[0]
+		defer must.Get(s.store.Pin(t.Context()))()
+		ctx, giveUp := context.WithCancelCause(t.Context())
+		defer giveUp(nil)
+		_, err := r.client(keys.Publisher).Collect(ctx, originapi.Retention{Waiting: giveUp})
+		want := "origin " + s.addr + ": gc has to wait for the publishes under way: one with --store on the origin's machine"
+		if said := fmt.Sprint(context.Cause(ctx)); err == nil || !strings.HasPrefix(said, want) {
+			t.Errorf("gc said %q, and gave %v", said, err)
+		}
+	})
 }
 
 func TestGCKeepsWhatAProvedCommitHasOfItsParent(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1)
-	s, record := r.origins[0], r.publish("parent", randomImage(1, 1<<20))
-	must.Pass(t, r.remove("parent"))
-	record.Name, record.Commit = "debug", true
-	must.Get(s.ready(s.holdLease(t.Context()), originapi.Ready{Record: record, Extent: originapi.Sound}))
-	if must.Get(s.store.Collect(t.Context(), store.Plan{Free: []string{"parent"}})); !s.hasData(record) {
-		t.Error("gc freed it")
-	}
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		s, record := r.origins[0], r.publish("parent", randomImage(1, 1<<20))
+		must.Pass(t, r.remove("parent"))
+		record.Name, record.Commit = "debug", true
+		must.Get(s.ready(s.holdLease(t.Context()), originapi.Ready{Record: record, Extent: originapi.Sound}))
+		if must.Get(s.store.Collect(t.Context(), store.Plan{Free: []string{"parent"}})); !s.hasData(record) {
+			t.Error("gc freed it")
+		}
+	})
 }
 
 func TestAnUploadTakesOnePlaceUnderAllOfAnOriginsAddresses(t *testing.T) {
-	t.Parallel()
-	s := newRig(t, 1).origins[0]
-	must.Pass(t, s.leases.places.Acquire(t.Context(), maxLeases-1))
-	s.holdLeaseAs(t.Context(), "a@first:1")
-	s.holdLeaseAs(t.Context(), "a@second:1")
+	inBubble(t, func(t *testing.T) {
+		s := newRig(t, 1).origins[0]
+		must.Pass(t, s.leases.places.Acquire(t.Context(), maxLeases-1))
+		s.holdLeaseAs(t.Context(), "a@first:1")
+		s.holdLeaseAs(t.Context(), "a@second:1")
+	})
 }
 
 func TestNoNameIsBoundOnPacksWhoseFolderIsUnsynced(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1)
-	s, record := r.origins[0], r.publish("first", tinyImage)
-	s.failOn(func(op crashfs.Op) bool { return op.Kind == crashfs.SyncDir && strings.HasSuffix(op.Path, "packs") })
-	record.Name = "second"
-	if _, err := s.ready(s.holdLease(t.Context()), originapi.Ready{Record: record, Extent: originapi.Whole}); err == nil {
-		t.Error("the origin vouches for packs whose names it has not synced")
-	}
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		s, record := r.origins[0], r.publish("first", tinyImage)
+		s.failOn(func(op crashfs.Op) bool { return op.Kind == crashfs.SyncDir && strings.HasSuffix(op.Path, "packs") })
+		record.Name = "second"
+		if _, err := s.ready(s.holdLease(t.Context()), originapi.Ready{Record: record, Extent: originapi.Whole}); err == nil {
+			t.Error("the origin vouches for packs whose names it has not synced")
+		}
+	})
 }
 
 type patientWriter struct{ *httptest.ResponseRecorder }
@@ -193,31 +200,32 @@ type patientWriter struct{ *httptest.ResponseRecorder }
 func (patientWriter) SetWriteDeadline(time.Time) error { return nil }
 
 func TestGCKeepsAnImageWhoseNameIsBeingBound(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1)
-	s, record := r.origins[0], r.publish("old", randomImage(1, 1<<20))
-	must.Pass(t, r.remove("old"))
-	record.Name = "new"
-	ctx, killPublisher := context.WithCancel(t.Context())
-	defer killPublisher()
-	request := s.holdLease(ctx)
-	must.Get(s.ready(request, originapi.Ready{Record: record, Extent: originapi.Sound}))
-	save := s.hangOn(s.savesChange("new"))
-	var binding errgroup.Group
-	binding.Go(func() error {
-		_, err := s.change(request, catalog.Command{ID: "a", Bind: &catalog.Binding{Record: record}})
-		return err
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		s, record := r.origins[0], r.publish("old", randomImage(1, 1<<20))
+		must.Pass(t, r.remove("old"))
+		record.Name = "new"
+		ctx, killPublisher := context.WithCancel(t.Context())
+		defer killPublisher()
+		request := s.holdLease(ctx)
+		must.Get(s.ready(request, originapi.Ready{Record: record, Extent: originapi.Sound}))
+		save := s.hangOn(s.savesChange("new"))
+		var binding errgroup.Group
+		binding.Go(func() error {
+			_, err := s.change(request, catalog.Command{ID: "a", Bind: &catalog.Binding{Record: record}})
+			return err
+		})
+		eventually(t, "the entry is proposed", func() bool { return s.isPending("new") })
+		killPublisher()
+		eventually(t, "its lease ends", func() bool { _, err := s.leases.of(request); return err != nil })
+		plan := s.catalog.Plan(nil, []string{"old"})
+		if _, err := s.store.Collect(t.Context(), plan); !errors.Is(err, store.ErrPublishing) {
+			t.Errorf("gc gave %v", err)
+		}
+		save()
+		must.Pass(t, binding.Wait())
+		if must.Get(s.store.Collect(t.Context(), plan)); !s.hasData(record) {
+			t.Error("gc freed it")
+		}
 	})
-	eventually(t, "the entry is proposed", func() bool { return s.isPending("new") })
-	killPublisher()
-	eventually(t, "its lease ends", func() bool { _, err := s.leases.of(request); return err != nil })
-	plan := s.catalog.Plan(nil, []string{"old"})
-	if _, err := s.store.Collect(t.Context(), plan); !errors.Is(err, store.ErrPublishing) {
-		t.Errorf("gc gave %v", err)
-	}
-	save()
-	must.Pass(t, binding.Wait())
-	if must.Get(s.store.Collect(t.Context(), plan)); !s.hasData(record) {
-		t.Error("gc freed it")
-	}
 }

@@ -22,58 +22,60 @@ import (
 )
 
 func TestALogThatLosesIsSetAsideAndStopsTheFarmThroughRestarts(t *testing.T) {
-	slow.Test(t)
-	t.Parallel()
-	r := newRig(t, 2)
-	r.publish("good", numbered(1))
-	r.publishTagged("bad", numbered(2), "latest")
-	older := r.backup()
-	must.Pass(t, r.tagLatest("good", 0))
-	newer, s := r.backup(), r.origins[1]
-	r.restore(older)
-	r.publish("other", numbered(3))
+	inBubble(t, func(t *testing.T) {
+		slow.Test(t)
+		r := newRig(t, 2)
+		r.publish("good", numbered(1))
+		r.publishTagged("bad", numbered(2), "latest")
+		older := r.backup()
+		must.Pass(t, r.tagLatest("good", 0))
+		newer, s := r.backup(), r.origins[1]
+		r.restore(older)
+		r.publish("other", numbered(3))
 
-	s.stop()
-	s.disk = newer[1]
-	saves := 0
-	s.hangOn(func(op crashfs.Op) bool { // It dies once it has saved the other's log, and so before it can propose anything.
-		if op.Kind == crashfs.Rename && strings.HasPrefix(op.Path, "/store/log.json") {
-			saves++
-			return saves > 1
+		s.stop()
+		s.disk = newer[1]
+		saves := 0
+		s.hangOn(func(op crashfs.Op) bool { // It dies once it has saved the other's log, and so before it can propose anything.
+			if op.Kind == crashfs.Rename && strings.HasPrefix(op.Path, "/store/log.json") {
+				saves++
+				return saves > 1
+			}
+			return false
+		})
+		s.start()
+		eventually(t, "it has taken the other's log", func() bool { return s.farm.Status().Awake })
+		r.stop()
+		r.start()
+		eventually(t, "the log has the loss", func() bool { return r.origins[0].catalog.CheckHistory() != nil })
+		wantWords(t, errors.New(fmt.Sprint(s.Health().Problems)), "tag good latest")
+		must.Pass(t, r.client(keys.Publisher).Pardon(t.Context()))
+		r.wantTag("other", "other")
+		if kept := must.Get(s.disk.ReadDir("/store/lost-logs")); len(kept) != 1 {
+			t.Errorf("it has kept %d logs", len(kept))
 		}
-		return false
 	})
-	s.start()
-	eventually(t, "it has taken the other's log", func() bool { return s.farm.Status().Awake })
-	r.stop()
-	r.start()
-	eventually(t, "the log has the loss", func() bool { return r.origins[0].catalog.CheckHistory() != nil })
-	wantWords(t, errors.New(fmt.Sprint(s.Health().Problems)), "tag good latest")
-	must.Pass(t, r.client(keys.Publisher).Pardon(t.Context()))
-	r.wantTag("other", "other")
-	if kept := must.Get(s.disk.ReadDir("/store/lost-logs")); len(kept) != 1 {
-		t.Errorf("it has kept %d logs", len(kept))
-	}
 }
 
 func TestADiskFromBeforeARestoreRemovesNoLaterImage(t *testing.T) {
-	slow.Test(t)
-	t.Parallel()
-	r := newRig(t, 2)
-	r.publish("base", numbered(1))
-	older := r.backup()
-	r.publish("rc", numbered(2))
-	must.Pass(t, r.remove("rc"))
-	r.emptyTrash()
-	before, s := r.backup(), r.origins[1]
-	r.restore(older)
-	must.Pass(t, r.client(keys.Publisher).Pardon(t.Context()))
-	r.publish("rc", numbered(3))
-	s.startOn(before[1])
-	r.settle()
-	must.Pass(t, s.reconcile())
-	r.wantTag("rc", "rc")
-	r.awaitCopies("rc")
+	inBubble(t, func(t *testing.T) {
+		slow.Test(t)
+		r := newRig(t, 2)
+		r.publish("base", numbered(1))
+		older := r.backup()
+		r.publish("rc", numbered(2))
+		must.Pass(t, r.remove("rc"))
+		r.emptyTrash()
+		before, s := r.backup(), r.origins[1]
+		r.restore(older)
+		must.Pass(t, r.client(keys.Publisher).Pardon(t.Context()))
+		r.publish("rc", numbered(3))
+		s.startOn(before[1])
+		r.settle()
+		must.Pass(t, s.reconcile())
+		r.wantTag("rc", "rc")
+		r.awaitCopies("rc")
+	})
 }
 
 // givenUpRemoval returns a pair that has the image rc, and its one origin that is off. That has removed rc, and given its log up.
@@ -125,94 +127,102 @@ func TestAMemberThatIsKilledAsItGivesUpItsLogRemovesNothing(t *testing.T) {
 }
 
 func TestAMemberOfAnotherFarmConfirmsNothing(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1)
-	r.publishAndRemove("rc")
-	peer := originapi.NewPeer(r.origins[0].addr, r.ring)
-	defer peer.Close()
-	_, err := peer.Confirm(t.Context(), originapi.Confirmation{Name: "rc", Receipt: catalog.Receipt{Farm: "another"}})
-	wantRetry(t, err)
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		r.publishAndRemove("rc")
+		peer := originapi.NewPeer(r.origins[0].addr, r.ring)
+		defer peer.Close()
+		_, err := peer.Confirm(t.Context(), originapi.Confirmation{Name: "rc", Receipt: catalog.Receipt{Farm: "another"}})
+		wantRetry(t, err)
+	})
 }
 
 func TestALoneOriginRepairsItsLogFromTheSecondCopy(t *testing.T) {
-	slow.Test(t)
-	t.Parallel()
-	r := newRig(t, 1)
-	s := r.origins[0]
-	for i, file := range []string{"log.json", "log-copy/state.json", "state.json", "log-copy/log.json"} {
-		name := fmt.Sprint("rc", i)
-		r.publishTagged(name, tinyImage, "latest")
-		s.stop()
-		must.Pass(t, vfs.ReplaceFile(s.disk, "/store/"+file, []byte("rot"), 0o666))
-		r.start()
-		r.wantTag("latest", name)
-	}
+	inBubble(t, func(t *testing.T) {
+		slow.Test(t)
+		r := newRig(t, 1)
+		s := r.origins[0]
+		for i, file := range []string{"log.json", "log-copy/state.json", "state.json", "log-copy/log.json"} {
+			name := fmt.Sprint("rc", i)
+			r.publishTagged(name, tinyImage, "latest")
+			s.stop()
+			must.Pass(t, vfs.ReplaceFile(s.disk, "/store/"+file, []byte("rot"), 0o666))
+			r.start()
+			r.wantTag("latest", name)
+		}
+	})
 }
 
 func TestAMemberThatCannotReadItsLogTakesAnothers(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2)
-	r.publishTagged("rc", tinyImage, "latest")
-	r.stop()
-	r.origins[0].failWith(syscall.EIO, func(op crashfs.Op) bool {
-		return op.Kind == crashfs.Read && (op.Path == "/store/log.json" || op.Path == "/store/catalog.json")
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 2)
+		r.publishTagged("rc", tinyImage, "latest")
+		r.stop()
+		r.origins[0].failWith(syscall.EIO, func(op crashfs.Op) bool {
+			return op.Kind == crashfs.Read && (op.Path == "/store/log.json" || op.Path == "/store/catalog.json")
+		})
+		r.start()
+		r.wantTag("latest", "rc")
 	})
-	r.start()
-	r.wantTag("latest", "rc")
 }
 
 func TestALoneOriginHasTheTombstoneWhenItAnswers(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1)
-	for _, name := range []string{"rc1", "rc2", "rc3"} { // The timer cannot come in between each time.
-		r.publish(name, tinyImage)
-		must.Pass(t, r.remove(name))
-		_, err := r.origins[0].store.Image(name)
-		wantError(t, err, store.ErrRemoved)
-	}
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		for _, name := range []string{"rc1", "rc2", "rc3"} { // The timer cannot come in between each time.
+			r.publish(name, tinyImage)
+			must.Pass(t, r.remove(name))
+			_, err := r.origins[0].store.Image(name)
+			wantError(t, err, store.ErrRemoved)
+		}
+	})
 }
 
 func TestALoneOriginHasMarkedItsFolderWhenItAnswersTheFirstChange(t *testing.T) {
-	t.Parallel()
-	for range 3 { // The timer cannot come in between each time.
-		r := newRig(t, 1)
-		r.publish("rc", tinyImage)
-		if s := r.origins[0]; !catalog.Marked(s.disk, s.dir) {
-			t.Fatal("the loss of its log would look like a new farm")
+	inBubble(t, func(t *testing.T) {
+		for range 3 { // The timer cannot come in between each time.
+			r := newRig(t, 1)
+			r.publish("rc", tinyImage)
+			if s := r.origins[0]; !catalog.Marked(s.disk, s.dir) {
+				t.Fatal("the loss of its log would look like a new farm")
+			}
 		}
-	}
+	})
 }
 
 func TestOneOfAPairHasMarkedItsFolderWhenTheFirstChangeIsAnswered(t *testing.T) {
-	t.Parallel()
-	for range 3 {
-		r := newRig(t, 2)
-		r.publish("rc", tinyImage)
-		if !slices.ContainsFunc(r.origins, func(s *site) bool { return catalog.Marked(s.disk, s.dir) }) {
-			t.Fatal("the loss of both logs would look like a new farm")
+	inBubble(t, func(t *testing.T) {
+		for range 3 {
+			r := newRig(t, 2)
+			r.publish("rc", tinyImage)
+			if !slices.ContainsFunc(r.origins, func(s *site) bool { return catalog.Marked(s.disk, s.dir) }) {
+				t.Fatal("the loss of both logs would look like a new farm")
+			}
 		}
-	}
+	})
 }
 
 func TestAMistypedNameIsNotFoundWhileAnOriginIsDown(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2)
-	r.publish("rc", tinyImage)
-	r.origins[0].stop()
-	_, err := r.gives("cr")
-	wantError(t, err, store.ErrNotFound)
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 2)
+		r.publish("rc", tinyImage)
+		r.origins[0].stop()
+		_, err := r.gives("cr")
+		wantError(t, err, store.ErrNotFound)
+	})
 }
 
 func TestAnOriginThatHasYetToWakeCallsNoImageRemoved(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2)
-	r.publishAndRemove("rc")
-	s := r.origins[0]
-	must.Pass(t, s.farm.Rewrite(t.Context()))
-	r.stop()
-	s.start()
-	_, lookUp := r.gives("rc")
-	_, hold := s.readable(originapi.Hold{Name: "rc"})
-	wantRetry(t, lookUp)
-	wantRetry(t, hold)
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 2)
+		r.publishAndRemove("rc")
+		s := r.origins[0]
+		must.Pass(t, s.farm.Rewrite(t.Context()))
+		r.stop()
+		s.start()
+		_, lookUp := r.gives("rc")
+		_, hold := s.readable(originapi.Hold{Name: "rc"})
+		wantRetry(t, lookUp)
+		wantRetry(t, hold)
+	})
 }

@@ -3,7 +3,6 @@ package origin
 import (
 	"errors"
 	"fmt"
-	"net"
 	"strings"
 	"testing"
 	"time"
@@ -14,24 +13,26 @@ import (
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/memnet"
 	"swarmboot/test/must"
 	"swarmboot/test/slow"
 )
 
 func TestALogIsFoundedOnlyOnceEveryPeerHasAnswered(t *testing.T) {
-	slow.Test(t)
-	t.Parallel()
-	r := planFarm(t, 2, 1)
-	r.origins[0].start()
-	r.origins[1].start()
-	_, _, err := uploadToAll(t.Context(), r.client(keys.Publisher), "rc", tinyImage)
-	wantRetry(t, err)
-	wantWords(t, err, "waiting for "+r.witnesses[0].addr)
-	r.start()
-	r.publish("rc", tinyImage)
-	for _, s := range r.members() {
-		eventually(t, "every member is of one farm", func() bool { return s.catalog.Farm() != "" && s.catalog.Farm() == r.origins[0].catalog.Farm() })
-	}
+	inBubble(t, func(t *testing.T) {
+		slow.Test(t)
+		r := planFarm(t, 2, 1)
+		r.origins[0].start()
+		r.origins[1].start()
+		_, _, err := uploadToAll(t.Context(), r.client(keys.Publisher), "rc", tinyImage)
+		wantRetry(t, err)
+		wantWords(t, err, "waiting for "+r.witnesses[0].addr)
+		r.start()
+		r.publish("rc", tinyImage)
+		for _, s := range r.members() {
+			eventually(t, "every member is of one farm", func() bool { return s.catalog.Farm() != "" && s.catalog.Farm() == r.origins[0].catalog.Farm() })
+		}
+	})
 }
 
 func TestALoneOriginGainsAPeerAndAWitness(t *testing.T) {
@@ -115,142 +116,149 @@ func TestAPairShrinksToOneAndGrowsAgain(t *testing.T) {
 
 // The operator's word was untrue: the member that goes on alone is on a backup, and gives a name away again.
 func TestAReturningMemberKeepsToTheNewEpochAndLosesNoImage(t *testing.T) {
-	slow.Test(t)
-	t.Parallel()
-	r, ctx := newRig(t, 2), t.Context()
-	left, away := r.origins[0], r.origins[1]
-	r.publishTagged("rc1", numbered(1), "latest")
-	backup := left.backup()
-	r.publishTagged("twice", numbered(2), "latest")
-	earlier := must.Get(away.store.Image("twice"))
-	r.publish("once", numbered(3))
-	r.stop()
-	left.startOn(backup)
-	operator := r.client(keys.Publisher, left)
-	must.Get(operator.Forget(ctx, away.addr, true))
-	wantWords(t, left.catalog.CheckHistory(), "--lost-history")
-	must.Pass(t, operator.Pardon(ctx))
-	later, _, err := uploadToAll(ctx, operator, "twice", numbered(4))
-	must.Pass(t, err)
+	inBubble(t, func(t *testing.T) {
+		slow.Test(t)
+		r, ctx := newRig(t, 2), t.Context()
+		left, away := r.origins[0], r.origins[1]
+		r.publishTagged("rc1", numbered(1), "latest")
+		backup := left.backup()
+		r.publishTagged("twice", numbered(2), "latest")
+		earlier := must.Get(away.store.Image("twice"))
+		r.publish("once", numbered(3))
+		r.stop()
+		left.startOn(backup)
+		operator := r.client(keys.Publisher, left)
+		must.Get(operator.Forget(ctx, away.addr, true))
+		wantWords(t, left.catalog.CheckHistory(), "--lost-history")
+		must.Pass(t, operator.Pardon(ctx))
+		later, _, err := uploadToAll(ctx, operator, "twice", numbered(4))
+		must.Pass(t, err)
 
-	r.start()
-	r.awaitCopies("once", "twice", catalog.Aside(earlier).Name)
-	for _, s := range r.origins {
-		if image, err := r.client(keys.Node, s).Resolve(ctx, catalog.Ref{Name: "twice"}); err != nil || image.Digest != later.Digest || !s.hasData(earlier) {
-			t.Errorf("origin %s gives %+v (%v)", s.addr, image, err)
+		r.start()
+		r.awaitCopies("once", "twice", catalog.Aside(earlier).Name)
+		for _, s := range r.origins {
+			if image, err := r.client(keys.Node, s).Resolve(ctx, catalog.Ref{Name: "twice"}); err != nil || image.Digest != later.Digest || !s.hasData(earlier) {
+				t.Errorf("origin %s gives %+v (%v)", s.addr, image, err)
+			}
 		}
-	}
+	})
 }
 
 func TestABackupFromWhileAPeerWasForgottenWaitsForThatPeer(t *testing.T) {
-	slow.Test(t)
-	t.Parallel()
-	r, ctx := newRig(t, 2), t.Context()
-	a, b := r.origins[0], r.origins[1]
-	r.publishTagged("rc1", numbered(1), "latest")
-	b.stop()
-	must.Get(r.client(keys.Publisher, a).Forget(ctx, b.addr, true))
-	backup := a.backup()
-	r.start()
-	r.publishTagged("rc2", numbered(2), "latest")
-	r.stop()
-	a.startOn(backup)
-	wantRetry(t, r.joined(0).attach(ctx, "latest"))
-	_, _, err := uploadTo(ctx, r.client(keys.Publisher), 1, "rc2", numbered(3))
-	wantRetry(t, err)
-	b.start()
-	eventually(t, "the peer mends it", func() bool { image, _ := r.gives("latest"); return image == "rc2" })
-
-	r.settle()
-	for _, restarted := range []bool{false, true} { // the operator's word lasts for one run
+	inBubble(t, func(t *testing.T) {
+		slow.Test(t)
+		r, ctx := newRig(t, 2), t.Context()
+		a, b := r.origins[0], r.origins[1]
+		r.publishTagged("rc1", numbered(1), "latest")
 		b.stop()
-		operator := r.client(keys.Publisher, a)
-		if lost := must.Get(operator.Forget(ctx, b.addr, true)).HistoryLost; lost != restarted {
-			t.Fatalf("history counts as lost: %v; the survivor has restarted: %v", lost, restarted)
-		} else if lost { // its disk may be that backup again
-			must.Pass(t, operator.Pardon(ctx))
+		must.Get(r.client(keys.Publisher, a).Forget(ctx, b.addr, true))
+		backup := a.backup()
+		r.start()
+		r.publishTagged("rc2", numbered(2), "latest")
+		r.stop()
+		a.startOn(backup)
+		wantRetry(t, r.joined(0).attach(ctx, "latest"))
+		_, _, err := uploadTo(ctx, r.client(keys.Publisher), 1, "rc2", numbered(3))
+		wantRetry(t, err)
+		b.start()
+		eventually(t, "the peer mends it", func() bool { image, _ := r.gives("latest"); return image == "rc2" })
+
+		r.settle()
+		for _, restarted := range []bool{false, true} { // the operator's word lasts for one run
+			b.stop()
+			operator := r.client(keys.Publisher, a)
+			if lost := must.Get(operator.Forget(ctx, b.addr, true)).HistoryLost; lost != restarted {
+				t.Fatalf("history counts as lost: %v; the survivor has restarted: %v", lost, restarted)
+			} else if lost { // its disk may be that backup again
+				must.Pass(t, operator.Pardon(ctx))
+			}
+			must.Pass(t, a.Ready())
+			a.restart()
 		}
-		must.Pass(t, a.Ready())
+		a.peers = nil
 		a.restart()
-	}
-	a.peers = nil
-	a.restart()
-	eventually(t, "it is ready once its peers lack the other", func() bool { return a.Ready() == nil })
+		eventually(t, "it is ready once its peers lack the other", func() bool { return a.Ready() == nil })
+	})
 }
 
 func TestOriginsThatRestartInTurnRememberThatAThirdIsForgotten(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 3)
-	r.origins[2].stop()
-	must.Get(r.client(keys.Publisher, r.origins[:2]...).Forget(t.Context(), r.origins[2].addr, false))
-	for _, s := range r.origins[:2] {
-		s.restart()
-		eventually(t, "it is ready", func() bool { return s.Ready() == nil })
-	}
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 3)
+		r.origins[2].stop()
+		must.Get(r.client(keys.Publisher, r.origins[:2]...).Forget(t.Context(), r.origins[2].addr, false))
+		for _, s := range r.origins[:2] {
+			s.restart()
+			eventually(t, "it is ready", func() bool { return s.Ready() == nil })
+		}
+	})
 }
 
 func TestAnOriginThatAnswersWithAnotherKeyIsNotForgotten(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2)
-	other := r.origins[1]
-	other.stop()
-	running := must.Get(Start(Config{Store: "/store", FS: crashfs.New(1), Listener: must.Get(net.Listen("tcp", other.addr)),
-		Keys: must.Get(keys.Generate()), Log: quiet}))
-	defer running.Close()
-	eventually(t, "it sees the key", func() bool {
-		_, err := r.origins[0].Origin.peers.control(other.addr).Identify(t.Context())
-		return err != nil && !retry.Worthwhile(err)
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 2)
+		other := r.origins[1]
+		other.stop()
+		running := must.Get(Start(Config{Store: "/store", FS: crashfs.New(1), Listener: must.Get(memnet.Listen("tcp", other.addr)),
+			Keys: must.Get(keys.Generate()), Log: quiet}))
+		defer running.Close()
+		eventually(t, "it sees the key", func() bool {
+			_, err := r.origins[0].Origin.peers.control(other.addr).Identify(t.Context())
+			return err != nil && !retry.Worthwhile(err)
+		})
+		_, err := r.client(keys.Publisher, r.origins[0]).Forget(t.Context(), other.addr, true)
+		wantWords(t, err, "may be running")
 	})
-	_, err := r.client(keys.Publisher, r.origins[0]).Forget(t.Context(), other.addr, true)
-	wantWords(t, err, "may be running")
 }
 
 func TestTagsAreAttachedWhileAnOriginIsAdded(t *testing.T) {
-	t.Parallel()
-	r, ctx := newRig(t, 2), t.Context()
-	r.publish("rc", tinyImage)
-	must.Get(r.client(keys.Publisher).Tag(ctx, catalog.Tagging{Tag: "latest", Image: catalog.Ref{Name: "rc"}}, 0))
-	h := r.joined(0)
-	added := r.add(false)
-	r.listPeers()
-	added.start()
-	for _, s := range r.origins[:2] {
-		s.restart()
-		eventually(t, "the restarted origin is ready", func() bool { return s.Ready() == nil })
-		must.Pass(t, h.attach(ctx, "latest"))
-	}
-	r.settle()
-	r.publish("next", randomImage(1, 4096))
-	eventually(t, "the new origin has every image", func() bool { return added.has("rc") && added.has("next") })
+	inBubble(t, func(t *testing.T) {
+		r, ctx := newRig(t, 2), t.Context()
+		r.publish("rc", tinyImage)
+		must.Get(r.client(keys.Publisher).Tag(ctx, catalog.Tagging{Tag: "latest", Image: catalog.Ref{Name: "rc"}}, 0))
+		h := r.joined(0)
+		added := r.add(false)
+		r.listPeers()
+		added.start()
+		for _, s := range r.origins[:2] {
+			s.restart()
+			eventually(t, "the restarted origin is ready", func() bool { return s.Ready() == nil })
+			must.Pass(t, h.attach(ctx, "latest"))
+		}
+		r.settle()
+		r.publish("next", randomImage(1, 4096))
+		eventually(t, "the new origin has every image", func() bool { return added.has("rc") && added.has("next") })
+	})
 }
 
 func TestAHostThatNamesARetiredOriginInPlaceOfAMemberFailsTheCheck(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2)
-	r.publish("rc", tinyImage)
-	r.joined(0, r.origins[0], &site{addr: "127.0.0.1:1"})
-	all := must.Get(r.client(keys.Publisher).Survey(t.Context(), originapi.ListQuery{CatchUp: true}))
-	if err := all.Replaceable(); err == nil || !strings.Contains(err.Error(), "would not call every origin") {
-		t.Errorf("the check gave %v", err)
-	}
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 2)
+		r.publish("rc", tinyImage)
+		r.joined(0, r.origins[0], &site{addr: "127.0.0.1:1"})
+		all := must.Get(r.client(keys.Publisher).Survey(t.Context(), originapi.ListQuery{CatchUp: true}))
+		if err := all.Replaceable(); err == nil || !strings.Contains(err.Error(), "would not call every origin") {
+			t.Errorf("the check gave %v", err)
+		}
+	})
 }
 
 func TestTheLastOfThreeMakesChangesOnceOneIsForgottenByForce(t *testing.T) {
-	slow.Test(t)
-	t.Parallel()
-	r, ctx := newFarm(t, 2, 1), t.Context()
-	r.publishTagged("rc1", numbered(1), "latest")
-	must.Pass(t, r.origins[0].farm.Rewrite(ctx)) // The other two are a majority, so the move may have yet to reach this disk.
-	r.stop()
-	r.origins[0].start()
-	operator := r.client(keys.Publisher, r.origins[0])
-	must.Get(operator.Forget(ctx, r.origins[1].addr, true))
-	must.Pass(t, operator.Pardon(ctx))
-	r.wantTag("latest", "rc1")
-	_, _, err := uploadTagged(ctx, operator, 0, "rc2", numbered(2), "latest")
-	must.Pass(t, err)
-	r.start()
-	r.wantTag("latest", "rc2")
+	inBubble(t, func(t *testing.T) {
+		slow.Test(t)
+		r, ctx := newFarm(t, 2, 1), t.Context()
+		r.publishTagged("rc1", numbered(1), "latest")
+		must.Pass(t, r.origins[0].farm.Rewrite(ctx)) // The other two are a majority, so the move may have yet to reach this disk.
+		r.stop()
+		r.origins[0].start()
+		operator := r.client(keys.Publisher, r.origins[0])
+		must.Get(operator.Forget(ctx, r.origins[1].addr, true))
+		must.Pass(t, operator.Pardon(ctx))
+		r.wantTag("latest", "rc1")
+		_, _, err := uploadTagged(ctx, operator, 0, "rc2", numbered(2), "latest")
+		must.Pass(t, err)
+		r.start()
+		r.wantTag("latest", "rc2")
+	})
 }
 
 // outvotedSurvivor returns a farm in which the first origin has been forced to go on alone, and has missed the rollback of "latest" to good.

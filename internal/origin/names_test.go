@@ -90,171 +90,180 @@ func (r *rig) commitUntil(ctx context.Context, name string, image []byte) error 
 }
 
 func TestAReleaseIntoAnEmptyStoreIsTheNewest(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2)
-	for i, name := range []string{"rc1", "rc2", "rc3"} {
-		r.publish(name, numbered(i))
-	}
-	emptied := r.origins[1]
-	emptied.stop()
-	emptied.disk = crashfs.New(1)
-	emptied.seed("rc4", numbered(4))
-	r.start()
-	r.awaitCopies("rc1", "rc2", "rc3", "rc4")
-	if removed := r.keepNewest(); !slices.Equal(removed, []string{"rc1", "rc2", "rc3"}) {
-		t.Errorf("--keep-last 1 removed %v", removed)
-	}
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 2)
+		for i, name := range []string{"rc1", "rc2", "rc3"} {
+			r.publish(name, numbered(i))
+		}
+		emptied := r.origins[1]
+		emptied.stop()
+		emptied.disk = crashfs.New(1)
+		emptied.seed("rc4", numbered(4))
+		r.start()
+		r.awaitCopies("rc1", "rc2", "rc3", "rc4")
+		if removed := r.keepNewest(); !slices.Equal(removed, []string{"rc1", "rc2", "rc3"}) {
+			t.Errorf("--keep-last 1 removed %v", removed)
+		}
+	})
 }
 
 func TestPublishingIntoAStoreObeysItsCatalogue(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1)
-	s, first := r.origins[0], r.publish("rc1", numbered(1))
-	must.Pass(t, r.tagLatest("rc1", 0))
-	s.stop()
-	must.Pass(t, s.disk.Remove("/store/images/rc1.json")) // as on an origin that has yet to copy it
-	for _, word := range []string{"rc1", "latest"} {
-		if _, err := s.tryLocally(word, numbered(2)); !errors.Is(err, store.ErrTaken) {
-			t.Errorf("other bytes as %s: %v", word, err)
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		s, first := r.origins[0], r.publish("rc1", numbered(1))
+		must.Pass(t, r.tagLatest("rc1", 0))
+		s.stop()
+		must.Pass(t, s.disk.Remove("/store/images/rc1.json")) // as on an origin that has yet to copy it
+		for _, word := range []string{"rc1", "latest"} {
+			if _, err := s.tryLocally(word, numbered(2)); !errors.Is(err, store.ErrTaken) {
+				t.Errorf("other bytes as %s: %v", word, err)
+			}
 		}
-	}
-	if again, err := s.tryLocally("rc1", numbered(1)); err != nil || again.Bare() != first || again.Publisher != "unlabelled-publisher" {
-		t.Errorf("the same bytes again gave %+v, want %+v (%v)", again, first, err)
-	}
+		if again, err := s.tryLocally("rc1", numbered(1)); err != nil || again.Bare() != first || again.Publisher != "unlabelled-publisher" {
+			t.Errorf("the same bytes again gave %+v, want %+v (%v)", again, first, err)
+		}
+	})
 }
 
 func TestAStoreDoesNotReuseAFreedImagesNumber(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1)
-	r.publish("rc1", numbered(1))
-	freed := r.publish("rc2", numbered(2))
-	must.Pass(t, r.remove("rc2"))
-	r.keepNewest()
-	r.origins[0].publishLocally("rc3", numbered(3))
-	if next := must.Get(r.client(keys.Publisher).Resolve(t.Context(), catalog.Ref{Name: "rc3"})); next.Seq <= freed.Seq {
-		t.Errorf("rc3 has the number %d, and rc2 had %d", next.Seq, freed.Seq)
-	}
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		r.publish("rc1", numbered(1))
+		freed := r.publish("rc2", numbered(2))
+		must.Pass(t, r.remove("rc2"))
+		r.keepNewest()
+		r.origins[0].publishLocally("rc3", numbered(3))
+		if next := must.Get(r.client(keys.Publisher).Resolve(t.Context(), catalog.Ref{Name: "rc3"})); next.Seq <= freed.Seq {
+			t.Errorf("rc3 has the number %d, and rc2 had %d", next.Seq, freed.Seq)
+		}
+	})
 }
 
 func TestANameOutlastsItsRecord(t *testing.T) {
-	t.Parallel()
-	for _, served := range []bool{true, false} {
-		r := newRig(t, 1)
-		s := r.origins[0]
-		if !served {
+	inBubble(t, func(t *testing.T) {
+		for _, served := range []bool{true, false} {
+			r := newRig(t, 1)
+			s := r.origins[0]
+			if !served {
+				s.stop()
+			}
+			s.publishLocally("rc", numbered(1))
+			if served {
+				must.Get(r.gives("rc"))
+			}
 			s.stop()
+			must.Pass(t, vfs.ReplaceFile(s.disk, "/store/images/rc.json", []byte("rot"), 0o666))
+			s.start()
+			if _, _, err := uploadToAll(t.Context(), r.client(keys.Publisher), "rc", numbered(2)); err == nil {
+				t.Errorf("the name took other bytes (served before: %v)", served)
+			}
+			must.Pass(t, r.remove("rc"))
 		}
-		s.publishLocally("rc", numbered(1))
-		if served {
-			must.Get(r.gives("rc"))
-		}
-		s.stop()
-		must.Pass(t, vfs.ReplaceFile(s.disk, "/store/images/rc.json", []byte("rot"), 0o666))
-		s.start()
-		if _, _, err := uploadToAll(t.Context(), r.client(keys.Publisher), "rc", numbered(2)); err == nil {
-			t.Errorf("the name took other bytes (served before: %v)", served)
-		}
-		must.Pass(t, r.remove("rc"))
-	}
+	})
 }
 
 func TestAnRmThatFailsHasNoEffectLater(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1)
-	s := r.origins[0]
-	r.publish("rc", numbered(1))
-	mend := s.failOn(writesLog)
-	if err := r.remove("rc"); err == nil || errors.Is(err, originapi.ErrUnknown) {
-		t.Fatalf("with no write, rm gave %v", err)
-	}
-	mend()
-	must.Pass(t, r.tagLatest("rc", 0))
-	s.restart()
-	must.Get(r.gives("latest"))
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		s := r.origins[0]
+		r.publish("rc", numbered(1))
+		mend := s.failOn(writesLog)
+		if err := r.remove("rc"); err == nil || errors.Is(err, originapi.ErrUnknown) {
+			t.Fatalf("with no write, rm gave %v", err)
+		}
+		mend()
+		must.Pass(t, r.tagLatest("rc", 0))
+		s.restart()
+		must.Get(r.gives("latest"))
+	})
 }
 
 func TestGCWorksOnABackupWhoseTombstonesAreOlderThanItsCatalogue(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1)
-	s := r.origins[0]
-	r.publish("rc1", numbered(1))
-	r.publish("rc2", numbered(2))
-	record := must.Get(vfs.ReadFile(s.disk, "/store/images/rc1.json"))
-	r.keepNewest()
-	s.stop()
-	must.Pass(t, errors.Join(s.disk.Remove("/store/removed/rc1"), vfs.ReplaceFile(s.disk, "/store/images/rc1.json", record, 0o666)))
-	s.start()
-	if r.keepNewest(); s.catalog.Holds("rc1") {
-		t.Error("the removed image stays")
-	}
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		s := r.origins[0]
+		r.publish("rc1", numbered(1))
+		r.publish("rc2", numbered(2))
+		record := must.Get(vfs.ReadFile(s.disk, "/store/images/rc1.json"))
+		r.keepNewest()
+		s.stop()
+		must.Pass(t, errors.Join(s.disk.Remove("/store/removed/rc1"), vfs.ReplaceFile(s.disk, "/store/images/rc1.json", record, 0o666)))
+		s.start()
+		if r.keepNewest(); s.catalog.Holds("rc1") {
+			t.Error("the removed image stays")
+		}
+	})
 }
 
 func TestOriginsFinishAPublishThatBrokeOffAfterItsName(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2)
-	mendFirst, mendSecond := r.origins[0].failOn(writesRecord), r.origins[1].failOn(writesRecord)
-	_, _, err := uploadToAll(t.Context(), r.client(keys.Publisher), "rc", numbered(1))
-	expectUnknown(t, err) // the entry is the commit point
-	eventually(t, "the publish has ended", func() bool {
-		record := must.Get(r.origins[0].catalog.Image("rc"))
-		return !r.origins[0].offers(record) && !r.origins[1].offers(record)
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 2)
+		mendFirst, mendSecond := r.origins[0].failOn(writesRecord), r.origins[1].failOn(writesRecord)
+		_, _, err := uploadToAll(t.Context(), r.client(keys.Publisher), "rc", numbered(1))
+		expectUnknown(t, err) // the entry is the commit point
+		eventually(t, "the publish has ended", func() bool {
+			record := must.Get(r.origins[0].catalog.Image("rc"))
+			return !r.origins[0].offers(record) && !r.origins[1].offers(record)
+		})
+		if err := r.tagLatest("rc", 0); err == nil {
+			t.Error("an image that no origin offers got a tag")
+		}
+		mendSecond()
+		eventually(t, "one origin has finished it", func() bool { return r.origins[1].catalog.Holds("rc") })
+		must.Pass(t, r.tagLatest("rc", 0))
+		mendFirst()
 	})
-	if err := r.tagLatest("rc", 0); err == nil {
-		t.Error("an image that no origin offers got a tag")
-	}
-	mendSecond()
-	eventually(t, "one origin has finished it", func() bool { return r.origins[1].catalog.Holds("rc") })
-	must.Pass(t, r.tagLatest("rc", 0))
-	mendFirst()
 }
 
 func TestNobodyAttachesACommitThatFailed(t *testing.T) {
-	slow.Test(t)
-	t.Parallel()
-	r := newRig(t, 2)
-	r.publish("rc", numbered(1))
-	var mend func()
-	_, err := publish.Run(t.Context(), publish.Config{Stream: bytes.NewReader(numbered(2)), Name: "debug",
-		To: func(ctx context.Context) (publish.Destination, error) {
-			u, err := upload.Start(ctx, r.client(keys.Publisher), upload.Options{})
-			mend = r.origins[1].failOn(writesLog)
-			return asCommit{u}, err
-		}})
-	if err == nil || errors.Is(err, originapi.ErrUnknown) {
-		t.Fatalf("with one of a pair unable to save, the commit gave %v", err)
-	}
-	mend()
-	r.origins[0].restart()
-	r.settle()
-	r.publish("rc2", numbered(3))
-	if _, err := r.gives("debug"); !errors.Is(err, store.ErrNotFound) {
-		t.Errorf("looking it up: %v", err)
-	}
-	if err := r.tagLatest("debug", 0); err == nil {
-		t.Error("it got a tag")
-	}
-	must.Pass(t, r.commit("debug", numbered(2)))
-	must.Get(r.gives("debug"))
+	inBubble(t, func(t *testing.T) {
+		slow.Test(t)
+		r := newRig(t, 2)
+		r.publish("rc", numbered(1))
+		var mend func()
+		_, err := publish.Run(t.Context(), publish.Config{Stream: bytes.NewReader(numbered(2)), Name: "debug",
+			To: func(ctx context.Context) (publish.Destination, error) {
+				u, err := upload.Start(ctx, r.client(keys.Publisher), upload.Options{})
+				mend = r.origins[1].failOn(writesLog)
+				return asCommit{u}, err
+			}})
+		if err == nil || errors.Is(err, originapi.ErrUnknown) {
+			t.Fatalf("with one of a pair unable to save, the commit gave %v", err)
+		}
+		mend()
+		r.origins[0].restart()
+		r.settle()
+		r.publish("rc2", numbered(3))
+		if _, err := r.gives("debug"); !errors.Is(err, store.ErrNotFound) {
+			t.Errorf("looking it up: %v", err)
+		}
+		if err := r.tagLatest("debug", 0); err == nil {
+			t.Error("it got a tag")
+		}
+		must.Pass(t, r.commit("debug", numbered(2)))
+		must.Get(r.gives("debug"))
+	})
 }
 
 func TestKeepLastSparesWhatACutOffHostMayHaveAttached(t *testing.T) {
-	slow.Test(t)
-	t.Parallel()
-	r := newRig(t, 2)
-	r.publish("rc1", numbered(1))
-	r.publish("rc2", numbered(2))
-	r.joined(0, r.origins[1]) // one origin's word for a host is enough
-	disk := crashfs.New(1)
-	h := r.hostOn(disk, 1)
-	h.await(t, 2, 0)
-	h.leave()
-	if removed := r.keepNewest(); len(removed) > 0 {
-		t.Fatalf("--keep-last removed %v with no word from a host", removed)
-	}
-	r.hostOn(disk, 1).await(t, 2, 0)
-	if removed := r.keepNewest(); !slices.Equal(removed, []string{"rc1"}) {
-		t.Errorf("once all hosts answer, it removed %v", removed)
-	}
+	inBubble(t, func(t *testing.T) {
+		slow.Test(t)
+		r := newRig(t, 2)
+		r.publish("rc1", numbered(1))
+		r.publish("rc2", numbered(2))
+		r.joined(0, r.origins[1]) // one origin's word for a host is enough
+		disk := crashfs.New(1)
+		h := r.hostOn(disk, 1)
+		h.await(t, 2, 0)
+		h.leave()
+		if removed := r.keepNewest(); len(removed) > 0 {
+			t.Fatalf("--keep-last removed %v with no word from a host", removed)
+		}
+		r.hostOn(disk, 1).await(t, 2, 0)
+		if removed := r.keepNewest(); !slices.Equal(removed, []string{"rc1"}) {
+			t.Errorf("once all hosts answer, it removed %v", removed)
+		}
+	})
 }
 
 func TestALoneOriginThatMayHaveLostItsTagsRemovesNothing(t *testing.T) {
@@ -299,21 +308,22 @@ func TestALoneOriginThatMayHaveLostItsTagsRemovesNothing(t *testing.T) {
 }
 
 func TestALostLogHidesNoCommit(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2)
-	must.Pass(t, r.commit("kept", numbered(1)))
-	r.collect(originapi.Retention{}) // by then the folders are marked
-	farm := r.origins[0].catalog.Farm()
-	r.stop()
-	for _, s := range r.origins {
-		must.Pass(t, s.disk.Remove("/store/log.json"), s.disk.Remove("/store/state.json"))
-	}
-	r.start()
-	must.Pass(t, r.client(keys.Publisher).Pardon(t.Context()))
-	if image := must.Get(r.client(keys.Publisher).Resolve(t.Context(), catalog.Ref{Name: "kept"})); !image.Commit || image.Unsure {
-		t.Errorf("the commit is now %+v", image)
-	}
-	if now := r.origins[0].catalog.Farm(); now != farm {
-		t.Errorf("the farm %q has become %q, and would refuse its own backups", farm, now)
-	}
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 2)
+		must.Pass(t, r.commit("kept", numbered(1)))
+		r.collect(originapi.Retention{}) // by then the folders are marked
+		farm := r.origins[0].catalog.Farm()
+		r.stop()
+		for _, s := range r.origins {
+			must.Pass(t, s.disk.Remove("/store/log.json"), s.disk.Remove("/store/state.json"))
+		}
+		r.start()
+		must.Pass(t, r.client(keys.Publisher).Pardon(t.Context()))
+		if image := must.Get(r.client(keys.Publisher).Resolve(t.Context(), catalog.Ref{Name: "kept"})); !image.Commit || image.Unsure {
+			t.Errorf("the commit is now %+v", image)
+		}
+		if now := r.origins[0].catalog.Farm(); now != farm {
+			t.Errorf("the farm %q has become %q, and would refuse its own backups", farm, now)
+		}
+	})
 }

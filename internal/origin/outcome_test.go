@@ -131,84 +131,87 @@ func TestAnImageIsNotTaggedWhileItsRemovalIsInDoubt(t *testing.T) {
 }
 
 func TestARepeatOfACommandGetsItsFirstOutcomeAndALateOneIsVoid(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2)
-	r.publish("rc1", numbered(1))
-	r.publish("rc2", numbered(2))
-	send := func(to *site, id string, began uint64) (outcome catalog.Outcome) {
-		command := catalog.Command{ID: id, Began: began, Tag: &catalog.Tagging{Tag: "latest", Image: catalog.Ref{Name: "rc1"}}}
-		must.Pass(t, json.Unmarshal([]byte(to.rawPost(keys.Publisher, originapi.Version, originapi.PathChange, string(command.Encode()))), &outcome))
-		return outcome
-	}
-	began := r.origins[0].catalog.Summary().Decided
-	first := send(r.origins[0], "first", began)
-	must.Pass(t, first.Err(), r.tagLatest("rc2", 0))
-	r.stop()
-	r.start()
-	for _, s := range r.origins {
-		if again := send(s, "first", began); !reflect.DeepEqual(again, first) {
-			t.Errorf("the repeat gave %+v, and the first %+v", again, first)
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 2)
+		r.publish("rc1", numbered(1))
+		r.publish("rc2", numbered(2))
+		send := func(to *site, id string, began uint64) (outcome catalog.Outcome) {
+			command := catalog.Command{ID: id, Began: began, Tag: &catalog.Tagging{Tag: "latest", Image: catalog.Ref{Name: "rc1"}}}
+			must.Pass(t, json.Unmarshal([]byte(to.rawPost(keys.Publisher, originapi.Version, originapi.PathChange, string(command.Encode()))), &outcome))
+			return outcome
 		}
-		wantError(t, send(s, "late", began).Err(), catalog.ErrLate)
-	}
-	r.wantTag("latest", "rc2")
+		began := r.origins[0].catalog.Summary().Decided
+		first := send(r.origins[0], "first", began)
+		must.Pass(t, first.Err(), r.tagLatest("rc2", 0))
+		r.stop()
+		r.start()
+		for _, s := range r.origins {
+			if again := send(s, "first", began); !reflect.DeepEqual(again, first) {
+				t.Errorf("the repeat gave %+v, and the first %+v", again, first)
+			}
+			wantError(t, send(s, "late", began).Err(), catalog.ErrLate)
+		}
+		r.wantTag("latest", "rc2")
+	})
 }
 
 func TestAPublishMovesAllItsTagsInOneEntryOrNone(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2)
-	s := r.origins[0]
-	r.publishTagged("rc1", numbered(1), "latest")
-	_, _, err := uploadTagged(t.Context(), r.client(keys.Publisher), 0, "rc2", numbered(2), "latest", "rc1")
-	wantWords(t, err, "cannot be a tag")
-	_, err = r.gives("rc2")
-	wantError(t, err, originapi.ErrNotFound)
-	r.wantTag("latest", "rc1")
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 2)
+		s := r.origins[0]
+		r.publishTagged("rc1", numbered(1), "latest")
+		_, _, err := uploadTagged(t.Context(), r.client(keys.Publisher), 0, "rc2", numbered(2), "latest", "rc1")
+		wantWords(t, err, "cannot be a tag")
+		_, err = r.gives("rc2")
+		wantError(t, err, originapi.ErrNotFound)
+		r.wantTag("latest", "rc1")
 
-	must.Pass(t, s.confirm(t.Context()))
-	before := s.catalog.Summary().Decided
-	tagged := r.publishTagged("rc2", numbered(2), "latest", "stable")
-	must.Pass(t, s.confirm(t.Context()))
-	// The first entry promises the tags.
-	if entries := s.catalog.Summary().Decided - before; entries != 2 || len(tagged) != 2 || tagged[0].Was != "rc1" || tagged[1].Image.Name != "rc2" {
-		t.Errorf("%d entries did %+v", entries, tagged)
-	}
+		must.Pass(t, s.confirm(t.Context()))
+		before := s.catalog.Summary().Decided
+		tagged := r.publishTagged("rc2", numbered(2), "latest", "stable")
+		must.Pass(t, s.confirm(t.Context()))
+		// The first entry promises the tags.
+		if entries := s.catalog.Summary().Decided - before; entries != 2 || len(tagged) != 2 || tagged[0].Was != "rc1" || tagged[1].Image.Name != "rc2" {
+			t.Errorf("%d entries did %+v", entries, tagged)
+		}
 
-	must.Pass(t, r.tagLatest("rc1", 0))
-	if tagged := r.publishTagged("rc2", numbered(2), "latest", "stable"); !tagged[0].Stayed || tagged[1].Stayed {
-		t.Errorf("after a rollback, the same publish did %+v", tagged)
-	}
-	r.wantTag("latest", "rc1")
-	r.wantTag("stable", "rc2")
+		must.Pass(t, r.tagLatest("rc1", 0))
+		if tagged := r.publishTagged("rc2", numbered(2), "latest", "stable"); !tagged[0].Stayed || tagged[1].Stayed {
+			t.Errorf("after a rollback, the same publish did %+v", tagged)
+		}
+		r.wantTag("latest", "rc1")
+		r.wantTag("stable", "rc2")
+	})
 }
 
 // The name is bound before any origin has written the image's record, and the tag moves afterwards.
 func TestATagIsAttachedWhileItsPublishEnds(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2)
-	r.publishTagged("rc1", numbered(1), "latest")
-	h := r.joined(0)
-	first, second := r.origins[0].hangOn(writesRecord), r.origins[1].hangOn(writesRecord)
-	var publishing errgroup.Group
-	publishing.Go(func() error {
-		_, _, err := uploadTagged(t.Context(), r.client(keys.Publisher), 0, "rc2", numbered(2), "latest")
-		return err
-	})
-	attach := func(word string) string {
-		image, err := h.Resolve(t.Context(), catalog.Ref{Name: word})
-		must.Pass(t, err)
-		for _, s := range r.origins {
-			must.Get(s.read(image.Digest))
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 2)
+		r.publishTagged("rc1", numbered(1), "latest")
+		h := r.joined(0)
+		first, second := r.origins[0].hangOn(writesRecord), r.origins[1].hangOn(writesRecord)
+		var publishing errgroup.Group
+		publishing.Go(func() error {
+			_, _, err := uploadTagged(t.Context(), r.client(keys.Publisher), 0, "rc2", numbered(2), "latest")
+			return err
+		})
+		attach := func(word string) string {
+			image, err := h.Resolve(t.Context(), catalog.Ref{Name: word})
+			must.Pass(t, err)
+			for _, s := range r.origins {
+				must.Get(s.read(image.Digest))
+			}
+			return image.Name
 		}
-		return image.Name
-	}
-	eventually(t, "the name is bound", func() bool {
-		_, err := r.origins[0].catalog.Image("rc2")
-		return attach("latest") == "rc1" && err == nil
+		eventually(t, "the name is bound", func() bool {
+			_, err := r.origins[0].catalog.Image("rc2")
+			return attach("latest") == "rc1" && err == nil
+		})
+		attach("rc2")
+		first()
+		second()
+		eventually(t, "the tag gives the new image, and never fails", func() bool { return attach("latest") == "rc2" })
+		must.Pass(t, publishing.Wait())
 	})
-	attach("rc2")
-	first()
-	second()
-	eventually(t, "the tag gives the new image, and never fails", func() bool { return attach("latest") == "rc2" })
-	must.Pass(t, publishing.Wait())
 }

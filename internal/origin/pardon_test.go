@@ -14,22 +14,23 @@ import (
 )
 
 func TestAPardonWaitsForTheHostsRevocations(t *testing.T) {
-	t.Parallel()
-	s := newRig(t, 2).origins[0]
-	ctx := context.WithValue(t.Context(), callerKey{}, caller{Holder: keys.Holder{Role: keys.Publisher}})
-	pardon := func(ctx context.Context, id string) error {
-		_, err := s.change(new(http.Request).WithContext(ctx), catalog.Command{ID: id, Pardon: true})
-		return err
-	}
-	revoked, cut := context.WithCancel(ctx)
-	cut()
-	if err := pardon(revoked, "first"); err == nil || s.catalog.Pardons() != 0 {
-		t.Errorf("a caller that has been cut off has accepted the loss: %v", err)
-	}
-	eventually(t, "the loss is accepted", func() bool { return pardon(ctx, "second") == nil })
-	if waited := time.Since(s.started); waited < returnTime {
-		t.Errorf("it accepted a loss %v after its start", waited)
-	}
+	inBubble(t, func(t *testing.T) {
+		s := newRig(t, 2).origins[0]
+		ctx := context.WithValue(t.Context(), callerKey{}, caller{Holder: keys.Holder{Role: keys.Publisher}})
+		pardon := func(ctx context.Context, id string) error {
+			_, err := s.change(new(http.Request).WithContext(ctx), catalog.Command{ID: id, Pardon: true})
+			return err
+		}
+		revoked, cut := context.WithCancel(ctx)
+		cut()
+		if err := pardon(revoked, "first"); err == nil || s.catalog.Pardons() != 0 {
+			t.Errorf("a caller that has been cut off has accepted the loss: %v", err)
+		}
+		eventually(t, "the loss is accepted", func() bool { return pardon(ctx, "second") == nil })
+		if waited := time.Since(s.started); waited < returnTime {
+			t.Errorf("it accepted a loss %v after its start", waited)
+		}
+	})
 }
 
 func TestAnAuditLineHasTheTimeOfItsChange(t *testing.T) {

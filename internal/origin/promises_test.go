@@ -31,20 +31,21 @@ func (r *rig) publishAs(options upload.Options) error {
 }
 
 func TestNoTagMovesToAnImageThatNoOriginCanRecord(t *testing.T) {
-	t.Parallel()
-	for _, staged := range []bool{false, true} {
-		r := newRig(t, 1)
-		r.publishTagged("rc1", firstRelease, "latest")
-		mend := r.origins[0].failOn(writesRecord)
-		for range 2 {
-			err := r.publishAs(upload.Options{Name: "rc2", RereadLater: staged, Bootable: func(store.Record) { t.Error("it is called bootable") }})
-			if !retry.Worthwhile(err) || r.tagged() != "rc1" {
-				t.Fatalf("the publish gives %v, and the tag is at %s", err, r.tagged())
+	inBubble(t, func(t *testing.T) {
+		for _, staged := range []bool{false, true} {
+			r := newRig(t, 1)
+			r.publishTagged("rc1", firstRelease, "latest")
+			mend := r.origins[0].failOn(writesRecord)
+			for range 2 {
+				err := r.publishAs(upload.Options{Name: "rc2", RereadLater: staged, Bootable: func(store.Record) { t.Error("it is called bootable") }})
+				if !retry.Worthwhile(err) || r.tagged() != "rc1" {
+					t.Fatalf("the publish gives %v, and the tag is at %s", err, r.tagged())
+				}
 			}
+			mend()
+			r.awaitSafe()
 		}
-		mend()
-		r.awaitSafe()
-	}
+	})
 }
 
 func TestRotOnEveryOriginSpendsNoName(t *testing.T) {
@@ -61,50 +62,53 @@ func TestRotOnEveryOriginSpendsNoName(t *testing.T) {
 }
 
 func TestTheLogHasTheTagsOfAReleaseThatWaitsForWarmHosts(t *testing.T) {
-	t.Parallel()
-	for _, staged := range []bool{false, true} {
-		r := newRig(t, 1)
-		r.publishTagged("rc1", firstRelease, "latest")
-		must.Pass(t, r.publishAs(upload.Options{Name: "rc2", RereadLater: staged, Audience: originapi.Everyone}))
-		newest := r.publish("nightly", tinyImage)
-		retired := r.origins[0].order(catalog.Command{Retire: &catalog.Retention{KeepLast: 1, Newest: newest.Seq}}).Retired
-		if !slices.Contains(retired.Tagged, "rc2") || r.tagged() != "rc1" {
-			t.Errorf("gc gives %+v, and the tag is at %s", retired, r.tagged())
+	inBubble(t, func(t *testing.T) {
+		for _, staged := range []bool{false, true} {
+			r := newRig(t, 1)
+			r.publishTagged("rc1", firstRelease, "latest")
+			must.Pass(t, r.publishAs(upload.Options{Name: "rc2", RereadLater: staged, Audience: originapi.Everyone}))
+			newest := r.publish("nightly", tinyImage)
+			retired := r.origins[0].order(catalog.Command{Retire: &catalog.Retention{KeepLast: 1, Newest: newest.Seq}}).Retired
+			if !slices.Contains(retired.Tagged, "rc2") || r.tagged() != "rc1" {
+				t.Errorf("gc gives %+v, and the tag is at %s", retired, r.tagged())
+			}
 		}
-	}
+	})
 }
 
 func TestATagCountsOnlyTheOriginsThatHoldItsImage(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2)
-	client, tagging := r.client(keys.Publisher), catalog.Tagging{Tag: "latest", Image: catalog.Ref{Name: "rc1"}}
-	r.origins[1].failOn(writesRecord)
-	_, u, err := uploadTagged(t.Context(), client, 1, "rc1", tinyImage)
-	must.Pass(t, err)
-	if copies, _ := u.Copies(); copies != 1 {
-		t.Errorf("the publish counts %d copies", copies)
-	}
-	if _, err := client.Tag(t.Context(), tagging, 2); !retry.Worthwhile(err) || len(r.origins[0].catalog.Pointers()) > 0 {
-		t.Errorf("a move that needs two copies gives %v, or is made", err)
-	}
-	if done := must.Get(client.Tag(t.Context(), tagging, 0)); done.Copies != 1 {
-		t.Errorf("the move counts %d copies", done.Copies)
-	}
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 2)
+		client, tagging := r.client(keys.Publisher), catalog.Tagging{Tag: "latest", Image: catalog.Ref{Name: "rc1"}}
+		r.origins[1].failOn(writesRecord)
+		_, u, err := uploadTagged(t.Context(), client, 1, "rc1", tinyImage)
+		must.Pass(t, err)
+		if copies, _ := u.Copies(); copies != 1 {
+			t.Errorf("the publish counts %d copies", copies)
+		}
+		if _, err := client.Tag(t.Context(), tagging, 2); !retry.Worthwhile(err) || len(r.origins[0].catalog.Pointers()) > 0 {
+			t.Errorf("a move that needs two copies gives %v, or is made", err)
+		}
+		if done := must.Get(client.Tag(t.Context(), tagging, 0)); done.Copies != 1 {
+			t.Errorf("the move counts %d copies", done.Copies)
+		}
+	})
 }
 
 func TestOnlyAnAcknowledgedRollbackLetsAPlainOneFollow(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1)
-	client, back := r.client(keys.Publisher), catalog.Tagging{Tag: "latest", Back: true}
-	r.publishTagged("rc1", numbered(1), "latest")
-	r.publishTagged("rc2", numbered(2), "latest")
-	must.Get(client.Tag(t.Context(), back, 0))
-	client.Acknowledge(t.Context(), "latest")
-	r.publishTagged("rc3", numbered(3), "latest")
-	_, err := client.Tag(t.Context(), back, 0)
-	must.Pass(t, err)
-	r.publishTagged("rc4", numbered(4), "latest")
-	_, err = client.Tag(t.Context(), back, 0)
-	wantWords(t, err, "--if rc4")
-	r.wantTag("latest", "rc4")
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		client, back := r.client(keys.Publisher), catalog.Tagging{Tag: "latest", Back: true}
+		r.publishTagged("rc1", numbered(1), "latest")
+		r.publishTagged("rc2", numbered(2), "latest")
+		must.Get(client.Tag(t.Context(), back, 0))
+		client.Acknowledge(t.Context(), "latest")
+		r.publishTagged("rc3", numbered(3), "latest")
+		_, err := client.Tag(t.Context(), back, 0)
+		must.Pass(t, err)
+		r.publishTagged("rc4", numbered(4), "latest")
+		_, err = client.Tag(t.Context(), back, 0)
+		wantWords(t, err, "--if rc4")
+		r.wantTag("latest", "rc4")
+	})
 }

@@ -69,102 +69,107 @@ func TestABackupFromBeforeARebuildChangesNothing(t *testing.T) {
 }
 
 func TestAHostThatRunsThroughARebuildJoinsTheNewFarm(t *testing.T) {
-	t.Parallel()
-	for _, origins := range []int{1, 2} {
-		r, ctx := newRig(t, origins), t.Context()
-		h := r.joined(0)
-		r.publish("used", randomImage(3, 4096))
-		must.Pass(t, h.attach(ctx, "used"))
-		r.publishAndRemove("rc")
-		eventually(t, "the host releases the name", func() bool { return len(h.ledger.Statement().Heeded) > 0 })
-		r.rebuild()
-		r.publish("used", randomImage(1, 4096))
-		r.publish("rc", randomImage(2, 4096))
-		eventually(t, "it attaches the name that the old farm removed", func() bool { return h.attach(ctx, "rc") == nil })
-		if err := h.attach(ctx, "used"); !errors.Is(err, catalog.ErrConflict) {
-			t.Errorf("a name that it had used for other bytes gave %v", err)
+	inBubble(t, func(t *testing.T) {
+		for _, origins := range []int{1, 2} {
+			r, ctx := newRig(t, origins), t.Context()
+			h := r.joined(0)
+			r.publish("used", randomImage(3, 4096))
+			must.Pass(t, h.attach(ctx, "used"))
+			r.publishAndRemove("rc")
+			eventually(t, "the host releases the name", func() bool { return len(h.ledger.Statement().Heeded) > 0 })
+			r.rebuild()
+			r.publish("used", randomImage(1, 4096))
+			r.publish("rc", randomImage(2, 4096))
+			eventually(t, "it attaches the name that the old farm removed", func() bool { return h.attach(ctx, "rc") == nil })
+			if err := h.attach(ctx, "used"); !errors.Is(err, catalog.ErrConflict) {
+				t.Errorf("a name that it had used for other bytes gave %v", err)
+			}
+			for _, s := range r.origins {
+				s.stop()
+			}
+			r.origins[0].start()
+			eventually(t, "the old farm's removals do not count against an origin", func() bool { return h.attach(ctx, "rc") == nil })
 		}
-		for _, s := range r.origins {
-			s.stop()
-		}
-		r.origins[0].start()
-		eventually(t, "the old farm's removals do not count against an origin", func() bool { return h.attach(ctx, "rc") == nil })
-	}
+	})
 }
 
 func TestAnOriginThatStartsAFarmOfItsOwnGetsNoHosts(t *testing.T) {
-	t.Parallel()
-	r, ctx := newRig(t, 2), t.Context()
-	r.publish("rc", tinyImage)
-	disk := crashfs.New(1)
-	h := r.hostOn(disk, 0)
-	eventually(t, "the host hears of its farm", func() bool { return h.ledger.Page().Farm != "" })
-	h.leave()
-	lone := r.origins[0]
-	r.origins[1].stop()
-	lone.stop()
-	lone.disk, lone.peers = crashfs.New(2), []string{lone.addr}
-	lone.start()
-	_, _, err := uploadToAll(ctx, r.client(keys.Publisher, lone), "rc", randomImage(1, 4096))
-	must.Pass(t, err)
-	wantWords(t, r.hostOn(disk, 0).attach(ctx, "rc"), "of another farm")
-	if hosts := lone.catalog.Hosts(); len(hosts) > 0 {
-		t.Errorf("it has taken in %+v", hosts)
-	}
+	inBubble(t, func(t *testing.T) {
+		r, ctx := newRig(t, 2), t.Context()
+		r.publish("rc", tinyImage)
+		disk := crashfs.New(1)
+		h := r.hostOn(disk, 0)
+		eventually(t, "the host hears of its farm", func() bool { return h.ledger.Page().Farm != "" })
+		h.leave()
+		lone := r.origins[0]
+		r.origins[1].stop()
+		lone.stop()
+		lone.disk, lone.peers = crashfs.New(2), []string{lone.addr}
+		lone.start()
+		_, _, err := uploadToAll(ctx, r.client(keys.Publisher, lone), "rc", randomImage(1, 4096))
+		must.Pass(t, err)
+		wantWords(t, r.hostOn(disk, 0).attach(ctx, "rc"), "of another farm")
+		if hosts := lone.catalog.Hosts(); len(hosts) > 0 {
+			t.Errorf("it has taken in %+v", hosts)
+		}
+	})
 }
 
 func TestOriginsThatAreSeededApartAreOneFarm(t *testing.T) {
-	t.Parallel()
-	r := planFarm(t, 2, 0)
-	for i, s := range r.origins {
-		s.seed("both", tinyImage)
-		s.seed(fmt.Sprint("only", i), numbered(i+1))
-	}
-	r.start()
-	r.publish("rc", tinyImage)
-	r.awaitCopies("both", "only0", "only1")
-	must.Pass(t, r.joined(0).attach(t.Context(), "both"))
+	inBubble(t, func(t *testing.T) {
+		r := planFarm(t, 2, 0)
+		for i, s := range r.origins {
+			s.seed("both", tinyImage)
+			s.seed(fmt.Sprint("only", i), numbered(i+1))
+		}
+		r.start()
+		r.publish("rc", tinyImage)
+		r.awaitCopies("both", "only0", "only1")
+		must.Pass(t, r.joined(0).attach(t.Context(), "both"))
+	})
 }
 
 func TestTheCheckFailsWhileAHostLacksAnOrigin(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2)
-	r.publish("rc", tinyImage)
-	client := r.client(keys.Publisher)
-	check := func() (verdict error) {
-		eventually(t, "both origins answer", func() bool {
-			all, silent := client.Survey(t.Context(), originapi.ListQuery{CatchUp: true})
-			verdict = all.Replaceable()
-			return silent == nil
-		})
-		return verdict
-	}
-	h := r.joined(0, r.origins[0])
-	if err := check(); err == nil || !strings.Contains(err.Error(), h.addr) {
-		t.Errorf("the check ended with %v", err)
-	}
-	h.leave()
-	r.joined(0)
-	eventually(t, "the check passes", func() bool { return check() == nil })
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 2)
+		r.publish("rc", tinyImage)
+		client := r.client(keys.Publisher)
+		check := func() (verdict error) {
+			eventually(t, "both origins answer", func() bool {
+				all, silent := client.Survey(t.Context(), originapi.ListQuery{CatchUp: true})
+				verdict = all.Replaceable()
+				return silent == nil
+			})
+			return verdict
+		}
+		h := r.joined(0, r.origins[0])
+		if err := check(); err == nil || !strings.Contains(err.Error(), h.addr) {
+			t.Errorf("the check ended with %v", err)
+		}
+		h.leave()
+		r.joined(0)
+		eventually(t, "the check passes", func() bool { return check() == nil })
+	})
 }
 
 func TestANewHostTakesNoRemovalFromAStoreThatMayBeFromBeforeARebuild(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2)
-	r.publishAndRemove("rc")
-	r.publish("only-old", tinyImage)
-	old, backup := r.origins[0], r.backup()[0]
-	r.rebuild()
-	r.publish("rc", numbered(1))
-	old.startOn(backup)
-	disk := crashfs.New(1)
-	h := r.hostOn(disk, 0, old)
-	eventually(t, "the host hears of the old store's images", func() (heard bool) {
-		h.with(func() { heard = len(h.images) == 1 })
-		return heard
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 2)
+		r.publishAndRemove("rc")
+		r.publish("only-old", tinyImage)
+		old, backup := r.origins[0], r.backup()[0]
+		r.rebuild()
+		r.publish("rc", numbered(1))
+		old.startOn(backup)
+		disk := crashfs.New(1)
+		h := r.hostOn(disk, 0, old)
+		eventually(t, "the host hears of the old store's images", func() (heard bool) {
+			h.with(func() { heard = len(h.images) == 1 })
+			return heard
+		})
+		h.leave()
+		must.Pass(t, h.ledger.Save())
+		h = r.hostOn(disk, 0)
+		eventually(t, "the host attaches the name", func() bool { return h.attach(t.Context(), "rc") == nil })
 	})
-	h.leave()
-	must.Pass(t, h.ledger.Save())
-	h = r.hostOn(disk, 0)
-	eventually(t, "the host attaches the name", func() bool { return h.attach(t.Context(), "rc") == nil })
 }

@@ -22,96 +22,100 @@ import (
 )
 
 func TestThreeOriginsStoreOnceWhatThePublisherSendsOnce(t *testing.T) {
-	t.Parallel()
-	r, image := newRig(t, 3), randomImage(1, 5<<20)
-	most := int64(len(image)) * 101 / 100
-	_, sent, err := uploadToAll(t.Context(), r.client(keys.Publisher), "rc", image)
-	if err != nil || sent > most {
-		t.Fatalf("sent %d bytes: %v", sent, err)
-	}
-	for _, s := range r.origins {
-		s.restart()
-		if !s.has("rc") || s.store.Size() > most {
-			t.Errorf("origin %s has the image: %v, in %d bytes", s.addr, s.has("rc"), s.store.Size())
+	inBubble(t, func(t *testing.T) {
+		r, image := newRig(t, 3), randomImage(1, 5<<20)
+		most := int64(len(image)) * 101 / 100
+		_, sent, err := uploadToAll(t.Context(), r.client(keys.Publisher), "rc", image)
+		if err != nil || sent > most {
+			t.Fatalf("sent %d bytes: %v", sent, err)
 		}
-	}
+		for _, s := range r.origins {
+			s.restart()
+			if !s.has("rc") || s.store.Size() > most {
+				t.Errorf("origin %s has the image: %v, in %d bytes", s.addr, s.has("rc"), s.store.Size())
+			}
+		}
+	})
 }
 
 func TestACutRelayBindsNoNameAndCanBeRepeated(t *testing.T) {
-	t.Parallel()
-	r, image := newRig(t, 2), randomImage(1, 3<<20)
-	client := r.client(keys.Publisher)
-	r.origins[1].gate.budget.Store(1 << 20)
-	_, _, err := uploadToAll(t.Context(), client, "rc", image)
-	wantRetry(t, err)
-	for _, s := range r.origins {
-		_, err := s.store.Image("rc")
-		wantError(t, err, originapi.ErrNotFound)
-	}
-	_, _, err = uploadToAll(t.Context(), client, "rc", image)
-	if err != nil || !r.origins[0].has("rc") || !r.origins[1].has("rc") {
-		t.Fatal(err)
-	}
+	inBubble(t, func(t *testing.T) {
+		r, image := newRig(t, 2), randomImage(1, 3<<20)
+		client := r.client(keys.Publisher)
+		r.origins[1].gate.budget.Store(1 << 20)
+		_, _, err := uploadToAll(t.Context(), client, "rc", image)
+		wantRetry(t, err)
+		for _, s := range r.origins {
+			_, err := s.store.Image("rc")
+			wantError(t, err, originapi.ErrNotFound)
+		}
+		_, _, err = uploadToAll(t.Context(), client, "rc", image)
+		if err != nil || !r.origins[0].has("rc") || !r.origins[1].has("rc") {
+			t.Fatal(err)
+		}
+	})
 }
 
 // A tiny image is one batch, so whichever origin's disk is full, one of the two runs has it behind the relay.
 func TestARelayReportsItsPeersFullDisk(t *testing.T) {
-	t.Parallel()
-	for full := range 2 {
-		r := newRig(t, 2)
-		r.publish("introduces-the-origins", tinyImage)
-		r.origins[full].disk.(*crashfs.FS).SetHook(func(op crashfs.Op) error {
-			if op.Changes() && strings.HasSuffix(op.Path, ".pack") {
-				return syscall.ENOSPC
+	inBubble(t, func(t *testing.T) {
+		for full := range 2 {
+			r := newRig(t, 2)
+			r.publish("introduces-the-origins", tinyImage)
+			r.origins[full].disk.(*crashfs.FS).SetHook(func(op crashfs.Op) error {
+				if op.Changes() && strings.HasSuffix(op.Path, ".pack") {
+					return syscall.ENOSPC
+				}
+				return nil
+			})
+			_, _, err := uploadToAll(t.Context(), r.client(keys.Publisher), "rc", randomImage(1, 4096))
+			if err == nil || !strings.Contains(err.Error(), r.origins[full].addr) || !strings.Contains(err.Error(), "no space") {
+				t.Errorf("with origin %d full: %v", full, err)
 			}
-			return nil
-		})
-		_, _, err := uploadToAll(t.Context(), r.client(keys.Publisher), "rc", randomImage(1, 4096))
-		if err == nil || !strings.Contains(err.Error(), r.origins[full].addr) || !strings.Contains(err.Error(), "no space") {
-			t.Errorf("with origin %d full: %v", full, err)
+			for _, s := range r.origins {
+				_, err := s.catalog.Image("rc")
+				wantError(t, err, originapi.ErrNotFound)
+			}
 		}
-		for _, s := range r.origins {
-			_, err := s.catalog.Image("rc")
-			wantError(t, err, originapi.ErrNotFound)
-		}
-	}
+	})
 }
 
 // The peer sees only an origin as its caller, so the relay must judge the audience.
 func TestARelayShowsHostsOnlyWhatItsCallerMayShow(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2)
-	r.publish("introduces-the-origins", tinyImage)
-	ctx, leave := context.WithCancel(t.Context())
-	var following sync.WaitGroup
-	defer following.Wait()
-	defer leave()
-	joined, previews := make(chan struct{}), make(chan originapi.Preview, 8)
-	host := r.client(keys.Node, r.origins[1])
-	host.SpeakFor(catalog.OpenLedger(catalog.LedgerConfig{FS: crashfs.New(1), Path: "/host.json", Addr: "host.invalid:1", Log: quiet,
-		VMs: func() []piece.Name { return nil }}))
-	join := sync.OnceFunc(func() { close(joined) })
-	following.Go(func() {
-		host.Follow(ctx, originapi.Follower{Self: grid.Member{Addr: "host.invalid:1", Rack: "r"}, Log: quiet,
-			Report:   func() (none originapi.Report) { return none },
-			OnRoster: func([]grid.Member) { join() }, OnImages: func([]store.Record) {},
-			OnPreview: func(p originapi.Preview) { previews <- p }})
-	})
-	<-joined
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 2)
+		r.publish("introduces-the-origins", tinyImage)
+		ctx, leave := context.WithCancel(t.Context())
+		var following sync.WaitGroup
+		defer following.Wait()
+		defer leave()
+		joined, previews := make(chan struct{}), make(chan originapi.Preview, 8)
+		host := r.client(keys.Node, r.origins[1])
+		host.SpeakFor(catalog.OpenLedger(catalog.LedgerConfig{FS: crashfs.New(1), Path: "/host.json", Addr: "host.invalid:1", Log: quiet,
+			VMs: func() []piece.Name { return nil }}))
+		join := sync.OnceFunc(func() { close(joined) })
+		following.Go(func() {
+			host.Follow(ctx, originapi.Follower{Self: grid.Member{Addr: "host.invalid:1", Rack: "r"}, Log: quiet,
+				Report:   func() (none originapi.Report) { return none },
+				OnRoster: func([]grid.Member) { join() }, OnImages: func([]store.Record) {},
+				OnPreview: func(p originapi.Preview) { previews <- p }})
+		})
+		<-joined
 
-	ring := must.Get(r.ring.IssueTo(keys.Holder{Role: keys.Contributor, Prefix: "rc"}))
-	job := must.Get(originapi.NewClient([]string{r.origins[0].addr, r.origins[1].addr}, ring, keys.Contributor))
-	defer job.Close()
-	send := func(client *originapi.Client, audience originapi.Audience, number byte) piece.Name {
-		return must.Get(publish.Run(ctx, publish.Config{Stream: bytes.NewReader(randomImage(number, 4096)), Name: fmt.Sprint("rc", number),
-			To: func(ctx context.Context) (publish.Destination, error) {
-				return upload.Start(ctx, client, upload.Options{Audience: audience})
-			}})).Digest
-	}
-	send(job, originapi.Everyone, 1)
-	send(r.client(keys.Publisher), originapi.Nobody, 2)
-	shown := send(r.client(keys.Publisher), originapi.Everyone, 3)
-	if first := <-previews; first.Page.Name != shown || first.Audience != originapi.Everyone {
-		t.Errorf("the host first heard of %+v", first)
-	}
+		ring := must.Get(r.ring.IssueTo(keys.Holder{Role: keys.Contributor, Prefix: "rc"}))
+		job := must.Get(originapi.NewClient([]string{r.origins[0].addr, r.origins[1].addr}, ring, keys.Contributor))
+		defer job.Close()
+		send := func(client *originapi.Client, audience originapi.Audience, number byte) piece.Name {
+			return must.Get(publish.Run(ctx, publish.Config{Stream: bytes.NewReader(randomImage(number, 4096)), Name: fmt.Sprint("rc", number),
+				To: func(ctx context.Context) (publish.Destination, error) {
+					return upload.Start(ctx, client, upload.Options{Audience: audience})
+				}})).Digest
+		}
+		send(job, originapi.Everyone, 1)
+		send(r.client(keys.Publisher), originapi.Nobody, 2)
+		shown := send(r.client(keys.Publisher), originapi.Everyone, 3)
+		if first := <-previews; first.Page.Name != shown || first.Audience != originapi.Everyone {
+			t.Errorf("the host first heard of %+v", first)
+		}
+	})
 }

@@ -43,41 +43,43 @@ func wantWords(t *testing.T, err error, want string) {
 }
 
 func TestResolve(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2)
-	record := r.origins[1].publishLocally("rc", randomImage(1, 1<<20))
-	h := r.joined(0)
-	for _, digest := range []string{"", record.Digest.String(), record.Digest.String()[:catalog.ShortDigest]} {
-		ref := catalog.Ref{Name: "rc", Digest: digest}
-		if image, err := h.Resolve(t.Context(), ref); err != nil || image.Digest != record.Digest {
-			t.Fatalf("%s: got %v, %v", ref, image, err)
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 2)
+		record := r.origins[1].publishLocally("rc", randomImage(1, 1<<20))
+		h := r.joined(0)
+		for _, digest := range []string{"", record.Digest.String(), record.Digest.String()[:catalog.ShortDigest]} {
+			ref := catalog.Ref{Name: "rc", Digest: digest}
+			if image, err := h.Resolve(t.Context(), ref); err != nil || image.Digest != record.Digest {
+				t.Fatalf("%s: got %v, %v", ref, image, err)
+			}
 		}
-	}
-	if _, err := h.Resolve(t.Context(), catalog.Ref{Name: "rc", Digest: piece.Sum(nil).String()}); err == nil || retry.Worthwhile(err) {
-		t.Fatalf("a wrong digest gave %v", err)
-	}
-	eventually(t, "not found is final", func() bool {
+		if _, err := h.Resolve(t.Context(), catalog.Ref{Name: "rc", Digest: piece.Sum(nil).String()}); err == nil || retry.Worthwhile(err) {
+			t.Fatalf("a wrong digest gave %v", err)
+		}
+		eventually(t, "not found is final", func() bool {
+			_, err := h.Resolve(t.Context(), catalog.Ref{Name: "other"})
+			return errors.Is(err, originapi.ErrNotFound) && !retry.Worthwhile(err)
+		})
+		r.origins[0].stop()
+		r.origins[1].restart()
 		_, err := h.Resolve(t.Context(), catalog.Ref{Name: "other"})
-		return errors.Is(err, originapi.ErrNotFound) && !retry.Worthwhile(err)
+		wantRetry(t, err)
+		_, err = h.Resolve(t.Context(), catalog.Ref{Name: "rc"})
+		must.Pass(t, err)
 	})
-	r.origins[0].stop()
-	r.origins[1].restart()
-	_, err := h.Resolve(t.Context(), catalog.Ref{Name: "other"})
-	wantRetry(t, err)
-	_, err = h.Resolve(t.Context(), catalog.Ref{Name: "rc"})
-	must.Pass(t, err)
 }
 
 func TestManyResolveAtOnce(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2)
-	r.publish("rc", randomImage(1, 1<<20))
-	h := r.joined(0)
-	var all errgroup.Group
-	for range 800 {
-		all.Go(func() error { return h.attach(t.Context(), "rc") })
-	}
-	must.Pass(t, all.Wait())
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 2)
+		r.publish("rc", randomImage(1, 1<<20))
+		h := r.joined(0)
+		var all errgroup.Group
+		for range 800 {
+			all.Go(func() error { return h.attach(t.Context(), "rc") })
+		}
+		must.Pass(t, all.Wait())
+	})
 }
 
 func TestSilentOriginHoldsUpNeitherResolveNorHandIn(t *testing.T) {
@@ -117,38 +119,40 @@ func TestSilentOriginDoesNotHideARemoval(t *testing.T) {
 }
 
 func TestAnAnnouncedImageHasItsInheritedPlanReady(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1)
-	data := randomImage(1, 1<<20)
-	parent, h := r.publish("rc1", data), r.joined(0)
-	must.Pass(t, h.HandIn(t.Context(), parent.Digest, "boot", someBoot))
-	time.Sleep(300 * time.Millisecond) // lets the compiling that a hand-in causes pass
-	child := r.publish("rc2", append(data, tinyImage...))
-	eventually(t, "the announcement", func() (heard bool) {
-		h.with(func() { heard = len(h.images) == 2 })
-		return heard
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		data := randomImage(1, 1<<20)
+		parent, h := r.publish("rc1", data), r.joined(0)
+		must.Pass(t, h.HandIn(t.Context(), parent.Digest, "boot", someBoot))
+		time.Sleep(300 * time.Millisecond) // lets the compiling that a hand-in causes pass
+		child := r.publish("rc2", append(data, tinyImage...))
+		eventually(t, "the announcement", func() (heard bool) {
+			h.with(func() { heard = len(h.images) == 2 })
+			return heard
+		})
+		impatient, cancel := context.WithCancel(t.Context())
+		cancel()
+		if plan, err := r.origins[0].library.Plan(impatient, child); err != nil || plan == (piece.Ref{}) {
+			t.Fatalf("got the plan %v, %v", plan, err)
+		}
 	})
-	impatient, cancel := context.WithCancel(t.Context())
-	cancel()
-	if plan, err := r.origins[0].library.Plan(impatient, child); err != nil || plan == (piece.Ref{}) {
-		t.Fatalf("got the plan %v, %v", plan, err)
-	}
 }
 
 func TestWrongKeyIsNamed(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1)
-	stranger, err := keys.Generate()
-	must.Pass(t, err)
-	trusting, err := stranger.Trusting(r.ring)
-	must.Pass(t, err)
-	for _, ring := range []*keys.Ring{stranger, trusting} {
-		client, err := originapi.NewClient([]string{r.origins[0].addr}, ring, keys.Node)
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		stranger, err := keys.Generate()
 		must.Pass(t, err)
-		defer client.Close()
-		for range 20 {
-			_, err = client.Resolve(t.Context(), catalog.Ref{Name: "rc"})
-			wantError(t, err, keys.ErrWrongKey)
+		trusting, err := stranger.Trusting(r.ring)
+		must.Pass(t, err)
+		for _, ring := range []*keys.Ring{stranger, trusting} {
+			client, err := originapi.NewClient([]string{r.origins[0].addr}, ring, keys.Node)
+			must.Pass(t, err)
+			defer client.Close()
+			for range 20 {
+				_, err = client.Resolve(t.Context(), catalog.Ref{Name: "rc"})
+				wantError(t, err, keys.ErrWrongKey)
+			}
 		}
-	}
+	})
 }

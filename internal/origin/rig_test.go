@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -19,6 +20,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"go.uber.org/goleak"
@@ -30,12 +32,14 @@ import (
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/council"
 	"swarmboot/internal/origin/originapi"
+	netgate "swarmboot/internal/platform/gate"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/internal/swarm/grid"
 	"swarmboot/internal/upload"
 	"swarmboot/test/loopback"
+	"swarmboot/test/memnet"
 	"swarmboot/test/must"
 	"swarmboot/test/poll"
 )
@@ -43,7 +47,24 @@ import (
 // The tests mostly wait for the origins' timers, so more of them run at once than a small machine has cores.
 func TestMain(m *testing.M) {
 	must.Do(flag.Set("test.parallel", strconv.Itoa(max(8, 3*runtime.GOMAXPROCS(0)))))
+	netgate.Connect = memnet.Dial
 	goleak.VerifyTestMain(m)
+}
+
+// inBubble runs a test on a clock that moves only while every goroutine waits, so a busy machine cannot make it late.
+// Pooled zstd coders hold channels, which must not pass from one bubble to another. So each test gets a process of its own.
+func inBubble(t *testing.T, test func(*testing.T)) {
+	const marker = "ORIGIN_TEST_IN_BUBBLE"
+	if os.Getenv(marker) != "" {
+		synctest.Test(t, test)
+		return
+	}
+	t.Parallel()
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.timeout=20m")
+	child.Env = append(os.Environ(), marker+"=1")
+	if out, err := child.CombinedOutput(); err != nil {
+		t.Errorf("%v\n%s", err, out)
+	}
 }
 
 var quiet = slog.New(slog.DiscardHandler)
@@ -105,7 +126,7 @@ func planFarm(t testing.TB, origins, witnesses int) *rig {
 
 // add gives a further member an address and an empty disk.
 func (r *rig) add(witness bool) *site {
-	spare := must.Get(net.Listen("tcp", loopback.Own()))
+	spare := must.Get(memnet.Listen("tcp", loopback.Own()))
 	must.Do(spare.Close())
 	s := &site{rig: r, addr: spare.Addr().String(), disk: crashfs.New(1), dir: "/store", witness: witness}
 	if witness {
@@ -195,7 +216,7 @@ func (r *rig) restore(disks []vfs.FS) {
 }
 
 func (s *site) start() {
-	listener, err := net.Listen("tcp", s.addr)
+	listener, err := memnet.Listen("tcp", s.addr)
 	must.Pass(s.rig.t, err)
 	s.addr = listener.Addr().String()
 	s.Origin, err = Start(Config{Store: s.dir, Listener: gatedListener{listener, &s.gate}, Keys: s.rig.ring,

@@ -181,22 +181,23 @@ func TestADamagedStoreNeverLooksSoundOnceItsScrubHasBegun(t *testing.T) {
 
 // A faulty or hostile publisher says that a piece has some content, which another publisher then looks for.
 func TestAPieceThatLacksItsContentSpoilsNothing(t *testing.T) {
-	t.Parallel()
-	r, wrong := newRig(t, 2), piece.Raw.Encode(nil, randomImage(7, len(tinyImage)))
-	ref := piece.Ref{Name: piece.Sum(wrong), Size: uint32(len(wrong))}
-	for range 2 { // the second time, the origins have the piece and are not sent it
-		u, err := upload.Start(t.Context(), r.client(keys.Publisher), upload.Options{})
-		must.Pass(t, err)
-		pages := index.NewBuilder(func(name piece.Name, stored []byte) error { return u.Add(name, stored, store.Describe(stored[1:])) })
-		must.Pass(t, u.Add(ref.Name, wrong, store.Describe(tinyImage)), pages.Add(index.Entry{Length: uint32(len(tinyImage)), Ref: ref}))
-		digest, err := pages.Finish(int64(len(tinyImage)))
-		must.Pass(t, err)
-		_, err = u.Finish(t.Context(), store.Record{Name: "wrong", Digest: digest, Size: int64(len(tinyImage))})
-		if u.Close(); !errors.Is(err, store.ErrMiscoded) {
-			t.Errorf("got %v", err)
+	inBubble(t, func(t *testing.T) {
+		r, wrong := newRig(t, 2), piece.Raw.Encode(nil, randomImage(7, len(tinyImage)))
+		ref := piece.Ref{Name: piece.Sum(wrong), Size: uint32(len(wrong))}
+		for range 2 { // the second time, the origins have the piece and are not sent it
+			u, err := upload.Start(t.Context(), r.client(keys.Publisher), upload.Options{})
+			must.Pass(t, err)
+			pages := index.NewBuilder(func(name piece.Name, stored []byte) error { return u.Add(name, stored, store.Describe(stored[1:])) })
+			must.Pass(t, u.Add(ref.Name, wrong, store.Describe(tinyImage)), pages.Add(index.Entry{Length: uint32(len(tinyImage)), Ref: ref}))
+			digest, err := pages.Finish(int64(len(tinyImage)))
+			must.Pass(t, err)
+			_, err = u.Finish(t.Context(), store.Record{Name: "wrong", Digest: digest, Size: int64(len(tinyImage))})
+			if u.Close(); !errors.Is(err, store.ErrMiscoded) {
+				t.Errorf("got %v", err)
+			}
 		}
-	}
-	if got, want := r.publish("rc", tinyImage), newRig(t, 1).publish("rc", tinyImage); got.Digest != want.Digest {
-		t.Error("the next publisher took the wrong piece")
-	}
+		if got, want := r.publish("rc", tinyImage), newRig(t, 1).publish("rc", tinyImage); got.Digest != want.Digest {
+			t.Error("the next publisher took the wrong piece")
+		}
+	})
 }

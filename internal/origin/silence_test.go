@@ -26,16 +26,17 @@ func TestUptimeLeavesOutPausesAndCuts(t *testing.T) {
 }
 
 func TestAHostThatOnlyOneOriginHeardOutlastsItsPowerCut(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2)
-	record, lone := r.publish("rc", tinyImage), r.origins[1]
-	r.origins[0].stop()
-	h := r.joined(1, lone)
-	must.Pass(t, h.attach(t.Context(), "rc"))
-	h.leave()
-	lone.stop()
-	r.start()
-	must.Pass(t, r.remove("rc"))
-	r.emptyTrash()
-	r.wantData(record, true)
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 2)
+		record, lone := r.publish("rc", tinyImage), r.origins[1]
+		r.origins[0].stop()
+		h := r.joined(1, lone)
+		must.Pass(t, h.attach(t.Context(), "rc"))
+		h.leave()
+		lone.stop()
+		r.start()
+		must.Pass(t, r.remove("rc"))
+		r.emptyTrash()
+		r.wantData(record, true)
+	})
 }

@@ -31,18 +31,19 @@ func TestAnUploadLooksUpANameThoughEitherOriginHasJustFailed(t *testing.T) {
 }
 
 func TestATagMovesThoughEitherOriginHangsOverIt(t *testing.T) {
-	slow.Test(t)
-	t.Parallel()
-	r := newFarm(t, 2, 1)
-	r.publish("rc", numbered(1))
-	for _, s := range r.origins {
-		release := must.Get(s.store.LockNames(t.Context()))
-		ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second) // less than a call's own limit
-		_, err := r.client(keys.Publisher).Tag(ctx, catalog.Tagging{Tag: "latest", Image: catalog.Ref{Name: "rc"}}, 0)
-		cancel()
-		release()
-		must.Pass(t, err)
-	}
+	inBubble(t, func(t *testing.T) {
+		slow.Test(t)
+		r := newFarm(t, 2, 1)
+		r.publish("rc", numbered(1))
+		for _, s := range r.origins {
+			release := must.Get(s.store.LockNames(t.Context()))
+			ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second) // less than a call's own limit
+			_, err := r.client(keys.Publisher).Tag(ctx, catalog.Tagging{Tag: "latest", Image: catalog.Ref{Name: "rc"}}, 0)
+			cancel()
+			release()
+			must.Pass(t, err)
+		}
+	})
 }
 
 func TestAStoreWithNoLogWaitsForASlowMembersWordOnAName(t *testing.T) {

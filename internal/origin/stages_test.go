@@ -68,31 +68,33 @@ func expectUnknown(t *testing.T, err error) {
 }
 
 func TestANameAttachesBeforeItsTagMoves(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2)
-	r.publishTagged("rc1", firstRelease, "latest")
-	h := r.joined(0)
-	must.Pass(t, r.publishInStages(0, func(func()) {
-		must.Pass(t, h.attach(t.Context(), "rc2"))
-		r.expectOnlyBootable()
-	}))
-	if r.tagged() != "rc2" {
-		t.Error("the tag has not moved")
-	}
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 2)
+		r.publishTagged("rc1", firstRelease, "latest")
+		h := r.joined(0)
+		must.Pass(t, r.publishInStages(0, func(func()) {
+			must.Pass(t, h.attach(t.Context(), "rc2"))
+			r.expectOnlyBootable()
+		}))
+		if r.tagged() != "rc2" {
+			t.Error("the tag has not moved")
+		}
+	})
 }
 
 func TestABootableImageThatWasNotEarlyIsOwed(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1)
-	r.publishTagged("rc1", firstRelease, "latest")
-	owed := false
-	must.Pass(t, r.publishInStages(0, func(func()) {
-		r.expectOnlyBootable()
-		owed = !r.origins[0].catalog.MayBeUploading("rc2")
-	}))
-	if !owed {
-		t.Error("a backup would excuse a store that lacks the image")
-	}
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		r.publishTagged("rc1", firstRelease, "latest")
+		owed := false
+		must.Pass(t, r.publishInStages(0, func(func()) {
+			r.expectOnlyBootable()
+			owed = !r.origins[0].catalog.MayBeUploading("rc2")
+		}))
+		if !owed {
+			t.Error("a backup would excuse a store that lacks the image")
+		}
+	})
 }
 
 func TestTheOriginsFinishForAKilledPublisherAndMendRot(t *testing.T) {
@@ -105,35 +107,37 @@ func TestTheOriginsFinishForAKilledPublisherAndMendRot(t *testing.T) {
 }
 
 func TestAnImageIsNotSafeWhileACountedOriginIsDown(t *testing.T) {
-	t.Parallel()
-	r := newFarm(t, 2, 1)
-	r.publishTagged("rc1", firstRelease, "latest")
-	expectUnknown(t, r.publishInStages(0, func(func()) { r.origins[1].stop() }))
-	survivor := r.origins[0]
-	eventually(t, "there is a majority", func() bool { return survivor.confirm(t.Context()) == nil })
-	must.Pass(t, survivor.finish(must.Get(survivor.catalog.Image("rc2"))))
-	r.expectOnlyBootable()
-	r.origins[1].start()
-	r.awaitSafe()
+	inBubble(t, func(t *testing.T) {
+		r := newFarm(t, 2, 1)
+		r.publishTagged("rc1", firstRelease, "latest")
+		expectUnknown(t, r.publishInStages(0, func(func()) { r.origins[1].stop() }))
+		survivor := r.origins[0]
+		eventually(t, "there is a majority", func() bool { return survivor.confirm(t.Context()) == nil })
+		must.Pass(t, survivor.finish(must.Get(survivor.catalog.Image("rc2"))))
+		r.expectOnlyBootable()
+		r.origins[1].start()
+		r.awaitSafe()
+	})
 }
 
 func TestMinOriginsDoesWithoutAnOriginThatDiesBetweenTheStages(t *testing.T) {
-	t.Parallel()
-	for _, killed := range []bool{false, true} {
-		r := newFarm(t, 2, 1)
-		r.publishTagged("rc1", firstRelease, "latest")
-		err := r.publishInStages(1, func(kill func()) {
-			r.origins[1].stop()
-			eventually(t, "there is a majority", func() bool { return r.origins[0].confirm(t.Context()) == nil })
-			if killed {
-				kill()
+	inBubble(t, func(t *testing.T) {
+		for _, killed := range []bool{false, true} {
+			r := newFarm(t, 2, 1)
+			r.publishTagged("rc1", firstRelease, "latest")
+			err := r.publishInStages(1, func(kill func()) {
+				r.origins[1].stop()
+				eventually(t, "there is a majority", func() bool { return r.origins[0].confirm(t.Context()) == nil })
+				if killed {
+					kill()
+				}
+			})
+			if (err != nil) != killed {
+				t.Errorf("killed is %v, and the publish gives %v", killed, err)
 			}
-		})
-		if (err != nil) != killed {
-			t.Errorf("killed is %v, and the publish gives %v", killed, err)
+			r.awaitSafe()
 		}
-		r.awaitSafe()
-	}
+	})
 }
 
 // trustingUpload finds pieces as another upload does.
@@ -183,41 +187,44 @@ func TestRotOnEveryOriginKeepsAnImageFromBeingSafe(t *testing.T) {
 }
 
 func TestARemovalBetweenTheStagesFailsThePublish(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2)
-	r.publishTagged("rc1", firstRelease, "latest")
-	err := r.publishInStages(0, func(func()) { r.origins[0].order(catalog.Command{Remove: &catalog.Removal{Names: []string{"rc2"}}}) })
-	if expectUnknown(t, err); !errors.Is(err, store.ErrRemoved) || r.tagged() != "rc1" {
-		t.Errorf("the publish gives %v, and the tag is at %s", err, r.tagged())
-	}
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 2)
+		r.publishTagged("rc1", firstRelease, "latest")
+		err := r.publishInStages(0, func(func()) { r.origins[0].order(catalog.Command{Remove: &catalog.Removal{Names: []string{"rc2"}}}) })
+		if expectUnknown(t, err); !errors.Is(err, store.ErrRemoved) || r.tagged() != "rc1" {
+			t.Errorf("the publish gives %v, and the tag is at %s", err, r.tagged())
+		}
+	})
 }
 
 func TestGCBetweenTheStagesSparesTheReusedPieces(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2)
-	r.publish("rc1", firstRelease)
-	other := r.publish("other", randomImage(2, 1<<20))
-	must.Pass(t, r.publishInStages(0, func(func()) {
-		must.Pass(t, r.remove("rc1"), r.remove("other"))
-		r.emptyTrash()
-		r.wantData(other, false)
-	}))
-	r.awaitSafe()
-	r.wantData(must.Get(r.origins[0].catalog.Image("rc2")), true)
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 2)
+		r.publish("rc1", firstRelease)
+		other := r.publish("other", randomImage(2, 1<<20))
+		must.Pass(t, r.publishInStages(0, func(func()) {
+			must.Pass(t, r.remove("rc1"), r.remove("other"))
+			r.emptyTrash()
+			r.wantData(other, false)
+		}))
+		r.awaitSafe()
+		r.wantData(must.Get(r.origins[0].catalog.Image("rc2")), true)
+	})
 }
 
 func TestOnlyALeaseThatHasRereadAnImageMakesItSafe(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1)
-	r.publishTagged("rc1", firstRelease, "latest")
-	must.Pass(t, r.publishInStages(0, func(func()) {
-		u := must.Get(upload.Start(t.Context(), r.client(keys.Publisher), upload.Options{}))
-		defer u.Close()
-		if _, err := u.Bind(t.Context(), must.Get(r.origins[0].catalog.Image("rc2"))); !errors.Is(err, originapi.ErrRefused) {
-			t.Errorf("the binding gives %v", err)
-		}
-		r.expectOnlyBootable()
-	}))
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		r.publishTagged("rc1", firstRelease, "latest")
+		must.Pass(t, r.publishInStages(0, func(func()) {
+			u := must.Get(upload.Start(t.Context(), r.client(keys.Publisher), upload.Options{}))
+			defer u.Close()
+			if _, err := u.Bind(t.Context(), must.Get(r.origins[0].catalog.Image("rc2"))); !errors.Is(err, originapi.ErrRefused) {
+				t.Errorf("the binding gives %v", err)
+			}
+			r.expectOnlyBootable()
+		}))
+	})
 }
 
 func TestRereadingWaitsOnlyForGuestsAndNotForEver(t *testing.T) {

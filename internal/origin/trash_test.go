@@ -166,27 +166,28 @@ func TestWhichRestartsKeepAnImageInTheTrash(t *testing.T) {
 }
 
 func TestTheGraceRunsOnlyWithTheFarmAndALaterRestartDoesNotRenewIt(t *testing.T) {
-	slow.Test(t)
-	t.Parallel()
-	r := newRig(t, 1)
-	record := r.publish("rc", tinyImage)
-	left := func() time.Duration { return r.collect(originapi.Retention{}).Trash[0].For }
-	r.origins[0].restart()
-	must.Pass(t, r.remove("rc"))
-	r.wantHeld(record)
+	inBubble(t, func(t *testing.T) {
+		slow.Test(t)
+		r := newRig(t, 1)
+		record := r.publish("rc", tinyImage)
+		left := func() time.Duration { return r.collect(originapi.Retention{}).Trash[0].For }
+		r.origins[0].restart()
+		must.Pass(t, r.remove("rc"))
+		r.wantHeld(record)
 
-	began, before := time.Now(), left()
-	r.stop()
-	const off = time.Second
-	time.Sleep(off)
-	r.start()
-	after := left()
-	if passed := before - after; passed < returnTime/2 || passed > time.Since(began)-off {
-		t.Errorf("%v of the grace passed in %v, of which the farm was off for %v", passed, time.Since(began), off)
-	}
-	grace := catalog.DefaultGrace - after + time.Second
-	eventually(t, "a shorter grace ends", func() bool { return len(r.collect(originapi.Retention{Grace: &grace}).Trash) == 0 })
-	r.wantData(record, false)
+		began, before := time.Now(), left()
+		r.stop()
+		const off = time.Second
+		time.Sleep(off)
+		r.start()
+		after := left()
+		if passed := before - after; passed < returnTime/2 || passed > time.Since(began)-off {
+			t.Errorf("%v of the grace passed in %v, of which the farm was off for %v", passed, time.Since(began), off)
+		}
+		grace := catalog.DefaultGrace - after + time.Second
+		eventually(t, "a shorter grace ends", func() bool { return len(r.collect(originapi.Retention{Grace: &grace}).Trash) == 0 })
+		r.wantData(record, false)
+	})
 }
 
 // The lost origin has served a host while the log could take no entry, so nothing that is left knows of that host.
@@ -287,48 +288,51 @@ func TestABackupOfHardLinksStaysAsItWasAndHidesNoHost(t *testing.T) {
 
 // The host's folder is put back to a copy from before the attach, which says in good faith that it uses nothing.
 func TestACopyOfAHostDoesNotFreeTheOriginalsImage(t *testing.T) {
-	t.Parallel()
-	r, disk := newRig(t, 2), crashfs.New(1)
-	record, h := r.publish("rc", tinyImage), r.hostOn(disk, 0)
-	must.Pass(t, h.attach(t.Context(), "rc"))
-	h.detachAll()
-	must.Pass(t, h.ledger.Save())
-	r.awaitRow(h)
-	h.leave()
-	r.awaitAbsence()
-	copied := r.hostOn(disk.Crash(), 0) // meanwhile the original attaches the image from memory, out of reach
-	copied.await(t, 1, 0)
-	must.Pass(t, r.remove("rc"))
-	r.collect(originapi.Retention{})
-	r.wantData(record, true)
+	inBubble(t, func(t *testing.T) {
+		r, disk := newRig(t, 2), crashfs.New(1)
+		record, h := r.publish("rc", tinyImage), r.hostOn(disk, 0)
+		must.Pass(t, h.attach(t.Context(), "rc"))
+		h.detachAll()
+		must.Pass(t, h.ledger.Save())
+		r.awaitRow(h)
+		h.leave()
+		r.awaitAbsence()
+		copied := r.hostOn(disk.Crash(), 0) // meanwhile the original attaches the image from memory, out of reach
+		copied.await(t, 1, 0)
+		must.Pass(t, r.remove("rc"))
+		r.collect(originapi.Retention{})
+		r.wantData(record, true)
+	})
 }
 
 func TestAHostThatWasSilentThroughoutAnImagesLifeDoesNotHoldIt(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2)
-	early, h := r.publish("early", numbered(1)), r.joined(0)
-	r.awaitRow(h)
-	h.leave()
-	r.awaitAbsence()
-	late := r.publish("late", numbered(2))
-	must.Pass(t, r.remove("early"), r.remove("late"))
-	r.wantFreed(late)
-	if spares := r.emptyTrash().Origins[r.origins[0].addr].SparedFor; len(spares) != 1 || spares[0].Host != h.addr || spares[0].Up || spares[0].InUse {
-		t.Errorf("gc spared %+v", spares)
-	}
-	r.wantData(early, true)
-	must.Get(r.client(keys.Publisher).Forget(t.Context(), h.addr, false))
-	r.wantFreed(early)
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 2)
+		early, h := r.publish("early", numbered(1)), r.joined(0)
+		r.awaitRow(h)
+		h.leave()
+		r.awaitAbsence()
+		late := r.publish("late", numbered(2))
+		must.Pass(t, r.remove("early"), r.remove("late"))
+		r.wantFreed(late)
+		if spares := r.emptyTrash().Origins[r.origins[0].addr].SparedFor; len(spares) != 1 || spares[0].Host != h.addr || spares[0].Up || spares[0].InUse {
+			t.Errorf("gc spared %+v", spares)
+		}
+		r.wantData(early, true)
+		must.Get(r.client(keys.Publisher).Forget(t.Context(), h.addr, false))
+		r.wantFreed(early)
+	})
 }
 
 func TestGCNeedsEveryOriginAndNoWitness(t *testing.T) {
-	t.Parallel()
-	r := newFarm(t, 2, 1)
-	record := r.publish("rc", tinyImage)
-	must.Pass(t, r.remove("rc"))
-	_, err := r.client(keys.Publisher, r.origins[0]).Collect(t.Context(), originapi.Retention{})
-	wantWords(t, err, "needs every origin")
-	r.wantData(record, true)
-	r.witnesses[0].stop()
-	r.wantFreed(record)
+	inBubble(t, func(t *testing.T) {
+		r := newFarm(t, 2, 1)
+		record := r.publish("rc", tinyImage)
+		must.Pass(t, r.remove("rc"))
+		_, err := r.client(keys.Publisher, r.origins[0]).Collect(t.Context(), originapi.Retention{})
+		wantWords(t, err, "needs every origin")
+		r.wantData(record, true)
+		r.witnesses[0].stop()
+		r.wantFreed(record)
+	})
 }

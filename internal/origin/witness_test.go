@@ -3,7 +3,6 @@ package origin
 import (
 	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"strings"
 	"syscall"
@@ -13,52 +12,56 @@ import (
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/memnet"
 	"swarmboot/test/must"
 	"swarmboot/test/slow"
 )
 
 func TestAWitnessTakesNoHostsOrImages(t *testing.T) {
-	t.Parallel()
-	r, ctx := newFarm(t, 2, 1), t.Context()
-	witness := r.witnesses[0]
-	r.publishTagged("rc", randomImage(1, 1<<20), "latest")
-	_, _, publish := uploadToAll(ctx, r.client(keys.Publisher, r.members()...), "next", tinyImage)
-	_, resolve := r.client(keys.Node, witness).Resolve(ctx, catalog.Ref{Name: "rc"})
-	for _, err := range []error{publish, resolve} {
-		wantError(t, err, originapi.ErrRefused)
-		wantWords(t, err, "witness")
-	}
-	for path, role := range map[string]keys.Role{originapi.PathCheckIn: keys.Node, originapi.PathUpload: keys.Publisher, originapi.PathChange: keys.Publisher} {
-		if reply := witness.rawPost(role, originapi.Version, path, "{}"); !strings.Contains(reply, "it is a witness") {
-			t.Errorf("%s gave %s", path, reply)
+	inBubble(t, func(t *testing.T) {
+		r, ctx := newFarm(t, 2, 1), t.Context()
+		witness := r.witnesses[0]
+		r.publishTagged("rc", randomImage(1, 1<<20), "latest")
+		_, _, publish := uploadToAll(ctx, r.client(keys.Publisher, r.members()...), "next", tinyImage)
+		_, resolve := r.client(keys.Node, witness).Resolve(ctx, catalog.Ref{Name: "rc"})
+		for _, err := range []error{publish, resolve} {
+			wantError(t, err, originapi.ErrRefused)
+			wantWords(t, err, "witness")
 		}
-	}
-	must.Pass(t, r.host(0, r.members()...).attach(ctx, "latest"), witness.Ready()) // a host that lists it by mistake still boots
-	r.awaitCheck()
-	if len(witness.Hosts())+len(witness.Images()) > 0 || witness.store.Size() > 0 {
-		t.Errorf("the witness has %v, %v and %d bytes", witness.Hosts(), witness.Images(), witness.store.Size())
-	}
+		for path, role := range map[string]keys.Role{originapi.PathCheckIn: keys.Node, originapi.PathUpload: keys.Publisher, originapi.PathChange: keys.Publisher} {
+			if reply := witness.rawPost(role, originapi.Version, path, "{}"); !strings.Contains(reply, "it is a witness") {
+				t.Errorf("%s gave %s", path, reply)
+			}
+		}
+		must.Pass(t, r.host(0, r.members()...).attach(ctx, "latest"), witness.Ready()) // a host that lists it by mistake still boots
+		r.awaitCheck()
+		if len(witness.Hosts())+len(witness.Images()) > 0 || witness.store.Size() > 0 {
+			t.Errorf("the witness has %v, %v and %d bytes", witness.Hosts(), witness.Images(), witness.store.Size())
+		}
+	})
 }
 
 func TestAWitnessDoesNotStartOnAnOriginsStore(t *testing.T) {
-	t.Parallel()
-	r := planFarm(t, 1, 0)
-	s := r.origins[0]
-	s.seed("rc", tinyImage)
-	_, err := Start(Config{Store: s.dir, FS: s.disk, Listener: must.Get(net.Listen("tcp", s.addr)), Keys: r.ring, Witness: true, Log: quiet})
-	wantWords(t, err, "holds images")
-	r.start()
-	r.wantTag("rc", "rc")
+	inBubble(t, func(t *testing.T) {
+		r := planFarm(t, 1, 0)
+		s := r.origins[0]
+		s.seed("rc", tinyImage)
+		_, err := Start(Config{Store: s.dir, FS: s.disk, Listener: must.Get(memnet.Listen("tcp", s.addr)), Keys: r.ring, Witness: true, Log: quiet})
+		wantWords(t, err, "holds images")
+		r.start()
+		r.wantTag("rc", "rc")
+	})
 }
 
 func TestAnOriginTellsOfAWitnessThatIsDown(t *testing.T) {
-	t.Parallel()
-	r := newFarm(t, 2, 1)
-	s, witness := r.origins[0], r.witnesses[0]
-	witness.stop()
-	eventually(t, "the problem shows", func() bool { return strings.Contains(fmt.Sprint(s.Health().Problems), "witness "+witness.addr) })
-	r.start()
-	eventually(t, "the problem goes", func() bool { return len(s.Health().Problems) == 0 && len(s.Others()) == 1 })
+	inBubble(t, func(t *testing.T) {
+		r := newFarm(t, 2, 1)
+		s, witness := r.origins[0], r.witnesses[0]
+		witness.stop()
+		eventually(t, "the problem shows", func() bool { return strings.Contains(fmt.Sprint(s.Health().Problems), "witness "+witness.addr) })
+		r.start()
+		eventually(t, "the problem goes", func() bool { return len(s.Health().Problems) == 0 && len(s.Others()) == 1 })
+	})
 }
 
 func writesPack(op crashfs.Op) bool {
@@ -131,16 +134,17 @@ func TestAFullFarmCanStillBeFreed(t *testing.T) {
 }
 
 func TestCommandsDoNotCountAnOriginWhoseDiskHangs(t *testing.T) {
-	slow.Test(t)
-	t.Parallel()
-	r := newFarm(t, 2, 1)
-	r.publish("good", tinyImage)
-	hung := r.origins[0]
-	hung.hangOn(crashfs.Op.Changes)
-	eventually(t, "the hang is noticed", func() bool { return hung.condition.disk.Hung() != nil })
-	if done, err := r.client(keys.Publisher).Tag(t.Context(), catalog.Tagging{Tag: "latest", Image: catalog.Ref{Name: "good"}}, 1); err != nil || done.Copies != 1 {
-		t.Errorf("the move gave %+v (%v)", done, err)
-	}
+	inBubble(t, func(t *testing.T) {
+		slow.Test(t)
+		r := newFarm(t, 2, 1)
+		r.publish("good", tinyImage)
+		hung := r.origins[0]
+		hung.hangOn(crashfs.Op.Changes)
+		eventually(t, "the hang is noticed", func() bool { return hung.condition.disk.Hung() != nil })
+		if done, err := r.client(keys.Publisher).Tag(t.Context(), catalog.Tagging{Tag: "latest", Image: catalog.Ref{Name: "good"}}, 1); err != nil || done.Copies != 1 {
+			t.Errorf("the move gave %+v (%v)", done, err)
+		}
+	})
 }
 
 func TestOriginsThatRestartOnDisksThatTakeNoWriteStillGiveTags(t *testing.T) {

@@ -25,6 +25,9 @@ type names struct {
 
 var system = &names{lookup: net.DefaultResolver.LookupHost}
 
+// Connect opens one TCP connection. A test program may replace it before its first test.
+var Connect = (&net.Dialer{Timeout: connectTime, KeepAlive: -1}).DialContext
+
 // Dial connects to HOST:PORT, with no keep-alive: both protocols ping.
 func Dial(ctx context.Context, addr string) (net.Conn, error) { return system.dial(ctx, addr) }
 
@@ -94,9 +97,8 @@ func (n *names) dial(ctx context.Context, addr string) (net.Conn, error) {
 func race(ctx context.Context, addresses []string, port string) (net.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	dialer := net.Dialer{Timeout: connectTime, KeepAlive: -1}
 	if len(addresses) == 1 { // on the caller's thread, and so in its network namespace
-		return dialer.DialContext(ctx, "tcp", net.JoinHostPort(addresses[0], port))
+		return Connect(ctx, "tcp", net.JoinHostPort(addresses[0], port))
 	}
 	attempts, decided := make(chan outcome[net.Conn]), make(chan struct{})
 	defer close(decided)
@@ -105,7 +107,7 @@ func race(ctx context.Context, addresses []string, port string) (net.Conn, error
 		var next <-chan time.Time
 		if started < len(addresses) {
 			go func(ip string) {
-				conn, err := dialer.DialContext(ctx, "tcp", net.JoinHostPort(ip, port))
+				conn, err := Connect(ctx, "tcp", net.JoinHostPort(ip, port))
 				select {
 				case attempts <- outcome[net.Conn]{conn, err}:
 				case <-decided:
