@@ -130,7 +130,7 @@ func (c *serveFilesCommand) NoteRefusal(ctx context.Context, cause error) {
 	c.patiently(ctx, func(ctx context.Context) error { _, err := c.node().FileFailed(ctx, failure); return err })
 }
 
-// Lease implements diskpath.Node. Under a node of 0.5.0 it fails, so a read for the cache waits for the upgrade.
+// Lease implements diskpath.Node.
 func (c *serveFilesCommand) Lease(ctx context.Context, l nodeapi.Lease) (<-chan struct{}, error) {
 	l.VM = c.VM
 	return c.node().Lease(ctx, l)

@@ -74,8 +74,6 @@ func (o *Origin) change(r *http.Request, asked catalog.Command) (catalog.Outcome
 	case command.Pardon: // A host may bring back the revocation of the caller's key, which ends the request.
 		o.awaitHosts(ctx)
 		err = ctx.Err()
-	case command.Sweep != nil && command.Sweep.Reading == nil: // a gc of 0.5.0 passes on no holds
-		command.Sweep.Reading = originapi.Reading(o.holds.readers(), command.Sweep.Grace)
 	}
 	if err != nil {
 		return catalog.Outcome{}, err

@@ -103,11 +103,6 @@ func (o *Origin) mayForget(r *http.Request, gone originapi.Forgetting) (none str
 }
 
 func (o *Origin) forgetMember(ctx context.Context, gone originapi.Forgetting) error {
-	if !gone.Checked {
-		if err := o.checkOff(ctx, gone.Addr); err != nil {
-			return err
-		}
-	}
 	timeout := majorityTimeout
 	if gone.Force {
 		timeout += proposeTimeout

@@ -45,7 +45,6 @@ type membership struct {
 	run        string
 	folder     catalog.FarmID // the farm that the store was in when it was opened, if it says
 	olderPeers []string       // the origins that its catalogue from before the log names
-	metOlder   atomic.Bool    // a lookup has reached an origin from before the log
 
 	reporting         *semaphore.Weighted             // held from reading the catalogue's News until they are logged
 	shown             atomic.Pointer[catalog.Receipt] // a host's or its own, of a change that this member lacked

@@ -50,7 +50,7 @@ func (o *Origin) resolve(r *http.Request, q originapi.Query) (answer originapi.A
 	}
 	if err != nil {
 		return answer, err
-	} else if !o.offers(answer.Record) && !o.standsInForOlder() {
+	} else if !o.offers(answer.Record) {
 		return answer, retry.Later(fmt.Errorf("it has yet to get image %s from another origin, or from a repeat of its publish", answer.Record.Name))
 	}
 	answer.AlwaysAlone, answer.Run = o.farm.AlwaysAlone(), o.farm.run
@@ -180,12 +180,6 @@ var errNobodyConfirms = retry.Later(errors.New("no other member can confirm it")
 
 // passOn asks the other members. The first that can confirm the lookup answers it.
 func (o *Origin) passOn(ctx context.Context, q originapi.Confirmation) (originapi.Answer, error) {
-	hadLog := q.Receipt.Signature != "" // Only a member with a log signs receipts, and the older catalogues lack its changes.
-	if !hadLog && (!o.farm.Status().HasLog && o.catalog.Farm() != "" || o.isEmpty()) {
-		if record, agreed := o.askBeforeFounding(ctx, q.Name); agreed {
-			return originapi.Answer{Record: record}, nil
-		}
-	}
 	type reply struct {
 		originapi.Answer
 		err error
@@ -217,45 +211,6 @@ func (o *Origin) passOn(ctx context.Context, q originapi.Confirmation) (originap
 	}
 	return originapi.Answer{}, errNobodyConfirms
 }
-
-// askBeforeFounding confirms a lookup in a farm whose origins are being upgraded, and so has no log yet. Every change that has
-// succeeded is in some origin's older catalogue, so an answer on which all agree is right. An empty store has no say.
-func (o *Origin) askBeforeFounding(ctx context.Context, word string) (_ store.Record, agreed bool) {
-	own, err := o.catalog.LookUp(word)
-	timeout := nameTimeout
-	if err == nil && own.Name != word { // a tag has no unconfirmed answer to fall back on
-		timeout = tagTimeout
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	older := false
-	for _, addr := range o.otherMembers() {
-		answer, theirErr := o.peers.control(addr).Confirm(ctx, originapi.Confirmation{Name: word})
-		if errors.Is(theirErr, originapi.ErrRefused) {
-			older = true
-			o.farm.metOlder.Store(true)
-			answer.Record, theirErr = o.peers.control(addr).LookUpBeforeLog(ctx, word)
-		}
-		isWitness := answer.Unconfirmed && answer.Record.Name == ""
-		if err != nil && !isWitness && o.isEmpty() {
-			own, err = answer.Record, nil
-		}
-		if err != nil || theirErr != nil || !isWitness && (answer.Record.Name != own.Name || answer.Record.Digest != own.Digest) {
-			return own, false
-		}
-	}
-	return own, older
-}
-
-// isEmpty reports whether this origin has no log, and its store has never had a name.
-func (o *Origin) isEmpty() bool {
-	summary := o.catalog.Summary()
-	return summary.Farm == "" && summary.Seq == 0 && !o.farm.Status().HasLog
-}
-
-// standsInForOlder reports whether its answers are those of an origin from before the log. Hosts cannot look a name up there, but
-// can fetch its pieces.
-func (o *Origin) standsInForOlder() bool { return o.farm.metOlder.Load() && o.isEmpty() }
 
 // lookUp answers a publish, which has just met the farm.
 func (o *Origin) lookUp(r *http.Request, word string) (store.Record, error) {

@@ -78,7 +78,7 @@ type Node interface {
 	Fate(context.Context) Fate
 	// NoteRefusal returns once the node knows that a write is being refused, or cannot be told.
 	NoteRefusal(ctx context.Context, cause error)
-	// Lease returns a channel that closes once the disk's bytes may be kept no longer. A node of 0.5.0 grants none.
+	// Lease returns a channel that closes once the disk's bytes may be kept no longer.
 	Lease(context.Context, nodeapi.Lease) (recalled <-chan struct{}, _ error)
 	// Release says that the bytes of this lease and all earlier ones are gone.
 	Release(context.Context, nodeapi.Lease) error

@@ -54,12 +54,7 @@ func (c Client) Attach(ctx context.Context, a Attach) (Disk, error) {
 	if a.Commits {
 		return longCall[Disk](ctx, c, http.MethodPost, attachToCommit, a)
 	}
-	disk, err := longCall[Disk](ctx, c, http.MethodPost, "attach", a)
-	if errors.Is(err, BadRequest) && a.File != "" { // A node of 0.5.0 refuses this field, and the file works without it.
-		a.File = ""
-		return c.Attach(ctx, a)
-	}
-	return disk, err
+	return longCall[Disk](ctx, c, http.MethodPost, "attach", a)
 }
 
 // Start implements Node.

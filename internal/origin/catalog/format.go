@@ -1,16 +1,7 @@
 package catalog
 
-import (
-	"errors"
-
-	"swarmboot/internal/platform/retry"
-)
-
 // Format is the version of the rules by which this release applies commands. A state with no format has those of 0.5.0.
 const Format = 2
-
-// ErrNotUpgraded refuses what a member of 0.5.0 would apply differently.
-var ErrNotUpgraded = retry.Later(errors.New("this needs every origin and witness to have run 0.6.0 at the same time: upgrade them, and `swarmboot forget` any that is gone"))
 
 // upgraded reports whether every member applies today's rules. Until then, applying a command must do exactly what 0.5.0 does.
 func (s *State) upgraded() bool { return s.Format >= Format }

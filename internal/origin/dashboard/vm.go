@@ -60,7 +60,6 @@ func (vm *VM) detached() {
 
 // update takes a report, and says whether the guest has read since the last.
 func (vm *VM) update(now originapi.VM) (read bool) {
-	now.Boot = max(0, now.Boot) // a host of 0.5.0 gives less after its clock has gone back
 	if was := vm.carried.Before; was != nil {
 		if now.Reads == 0 {
 			now.ReadP50, now.ReadP99 = was.ReadP50, was.ReadP99

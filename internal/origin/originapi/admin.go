@@ -3,7 +3,6 @@ package originapi
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -82,8 +81,6 @@ type Forgetting struct {
 	Force bool   `json:"force,omitempty"` // the operator's word that the members which do not answer are off
 	// Running has the members that have answered the command.
 	Running []string `json:"running,omitempty"`
-	// Checked means that every origin has just been asked PathMayForget.
-	Checked bool `json:"checked,omitempty"`
 }
 
 // Forgotten says what the origins knew an address as.
@@ -119,7 +116,7 @@ func (q Quorum) forget(ctx context.Context, who string, force bool) (all Forgott
 		all.Host = true
 		_, err = q.change(ctx, catalog.Command{ForgetHosts: gone}, nil)
 	}
-	forgetting := Forgetting{Addr: who, Force: force, Checked: true}
+	forgetting := Forgetting{Addr: who, Force: force}
 	if err == nil {
 		err = q.mayForget(ctx, forgetting)
 	}
@@ -139,11 +136,7 @@ func (q Quorum) mayForget(ctx context.Context, forgetting Forgetting) error {
 		forgetting.Running = append(forgetting.Running, cmp.Or(who.Self, origin))
 	}
 	_, err := AtOnce(q.origins, func(origin string) (struct{}, error) {
-		none, err := call[struct{}](ctx, q.Client, origin, PathMayForget, forgetting)
-		if errors.Is(err, ErrRefused) { // An origin of 0.5.0 looks only when it is told to forget.
-			return none, nil
-		}
-		return none, err
+		return call[struct{}](ctx, q.Client, origin, PathMayForget, forgetting)
 	})
 	return err
 }

@@ -155,15 +155,11 @@ func (c *Client) Close() {
 
 // post sends one request to one origin. The caller closes the reply.
 func (c *Client) post(ctx context.Context, origin, path string, body io.Reader) (io.ReadCloser, error) {
-	return c.postAs(ctx, Version, origin, path, body)
-}
-
-func (c *Client) postAs(ctx context.Context, version, origin, path string, body io.Reader) (io.ReadCloser, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+origin+path, body)
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set(HeaderVersion, version)
+	request.Header.Set(HeaderVersion, Version)
 	if c.optional {
 		request.URL.RawQuery = strings.TrimPrefix(request.URL.RawQuery+"&"+Optional, "&")
 	}

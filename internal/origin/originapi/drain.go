@@ -75,7 +75,7 @@ func (c *Client) Drain(ctx context.Context, host string, d Drain) (Drained, erro
 	return drained, nil
 }
 
-// isWhole reports whether it has every origin of the farm. An origin of 0.5.0 does not say how many those are, and one that is waking may not know.
+// isWhole reports whether it has every origin of the farm. One that is waking may not know how many those are.
 func (q Quorum) isWhole() bool {
 	origins := 0
 	for _, who := range q.who {

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"net/http"
 	"net/url"
 	"slices"
@@ -158,9 +157,7 @@ func (c *Client) Piece(ctx context.Context, name piece.Name) ([]byte, error) {
 	var failures error
 	for _, origin := range c.origins {
 		body, err := c.postJSON(ctx, origin, PathPieces, []piece.Name{name})
-		if errors.Is(err, ErrRefused) { // an origin of 0.5.0 lets no contributor read
-			return nil, errors.Join(store.ErrNotFound, fs.ErrPermission)
-		} else if err != nil {
+		if err != nil {
 			failures = errors.Join(failures, err)
 			continue
 		}

@@ -77,7 +77,7 @@ type WarmOutcome struct {
 	Progress int64 `json:"progress,omitempty"`
 	// Checked is the latest WarmOrder.Check that the outcome follows.
 	Checked int `json:"checked,omitempty"`
-	// Among is the SumHosts of the hosts that this one counts on to hold their own shares. A host of 0.5.0 gives none.
+	// Among is the SumHosts of the hosts that this one counts on to hold their own shares.
 	Among uint64 `json:"among,omitempty"`
 	// Even says that the host holds an equal share, or has no room for the one that its speed gives it. All must then hold equal ones.
 	Even bool `json:"even,omitempty"`

@@ -14,7 +14,7 @@ func (m *Member) Refuses(format int) error {
 }
 
 func (m *Member) formatProblem() error {
-	outdated := func(addr string) bool { return m.links[addr].outdated || m.losesBackup(m.reportFrom(addr)) }
+	outdated := func(addr string) bool { return m.links[addr].outdated }
 	if i := slices.IndexFunc(m.order, outdated); i >= 0 {
 		return fmt.Errorf("%s runs an older release than the farm's log needs: upgrade it", m.order[i])
 	}

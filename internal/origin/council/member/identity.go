@@ -53,8 +53,7 @@ func (m *Member) chooseAddrs() {
 // the process that it replaces is off.
 func (m *Member) rivalled(from *report) bool {
 	addr := m.claimOf(from)
-	// A member of 0.5.0 cannot be told to wake again, so it is heeded as soon as it answers.
-	if holder := m.holders[addr]; from.awake() && holder != "" && from.Format >= m.config.Format {
+	if holder := m.holders[addr]; from.awake() && holder != "" {
 		return holder != from.Run
 	}
 	answering := m.reportFrom(addr)

@@ -237,7 +237,7 @@ func (m *Member) Answer(request *Request) *Reply {
 		reply.Resend = m.heeds(from) && request.Gate != m.gate && !m.config.Without.Fencing
 		reply.Unseated = from.Head.Era == mine.Era && m.state.unseated(from.ID)
 		reply.Forgotten, reply.Rivalled = m.state.keepsOut(from.Run), m.rivalled(from)
-		if !from.awake() && !mine.Lone && !m.withholding() && !m.losesBackup(from) && (mine.compare(from.Head) > 0 || request.WantLog) {
+		if !from.awake() && !mine.Lone && !m.withholding() && (mine.compare(from.Head) > 0 || request.WantLog) {
 			m.enclose(request, reply)
 		}
 		if request.WantSeed {

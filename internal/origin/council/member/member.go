@@ -200,10 +200,7 @@ func (m *Member) head() head {
 		Lone: m.state.lone(), Blank: m.log.exists() && changes == 0 && !slices.ContainsFunc(m.uncommitted(), Entry.isCommand),
 	}
 	if h.exists() {
-		h.Mark = m.config.Machine.Mark()
-	}
-	if h.exists() && m.config.Machine.Format() == m.config.Format { // Members of 0.5.0 tell of no pardons, and all must rank logs alike.
-		h.Pardons = m.config.Machine.Pardons()
+		h.Mark, h.Pardons = m.config.Machine.Mark(), m.config.Machine.Pardons()
 	}
 	return h
 }

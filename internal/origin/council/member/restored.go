@@ -23,11 +23,6 @@ func (b Backup) Open(machine Machine) Backup {
 // Backup is zero unless its log is from a backup, and neither a member with a log of its own nor the operator has vouched for it.
 func (m *Member) Backup() Backup { return m.backup.Open(m.config.Machine) }
 
-// losesBackup reports whether a member would take this one's log without its Backup, and so vouch for it. Those of 0.5.0 do.
-func (m *Member) losesBackup(other *report) bool {
-	return other != nil && other.Format < m.config.Format && !m.Backup().Taken.IsZero()
-}
-
 // backupAfterTaking returns what its Backup will be once it has another member's log. A log of its own that has all which the other
 // has committed vouches for the other.
 func (m *Member) backupAfterTaking(from *report) Backup {

@@ -424,18 +424,3 @@ func TestALeaderThatTakesNoCallsIsReplaced(t *testing.T) {
 		}
 	}
 }
-
-// It wakes without waiting for the others to see that its last run has ended.
-func TestAMemberOfTheLastReleaseIsHeededAfterARestart(t *testing.T) {
-	s := newScript(t, 0, 2)
-	older := s.machines[0]
-	s.machines[1].format = 2
-	members := s.startAll()
-	until := s.now + time.Second
-	s.intercept = func(from, _ *machine, _ *member.Request, _ func()) bool { return from != older && s.now < until }
-	older.crash(ms)
-	s.runFor(time.Second)
-	if took := s.serves(members...); took > 10*time.Second {
-		t.Errorf("it took %v", took)
-	}
-}
