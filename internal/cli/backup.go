@@ -9,7 +9,7 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize/english"
 
-	"swarmboot/internal/origin/beside"
+	"swarmboot/internal/origin/offline"
 	"swarmboot/internal/origin/originapi"
 )
 
@@ -43,7 +43,7 @@ func (c *backupCommand) Run(e *env, line *kong.Context) error {
 	if c.Unconfirmed {
 		ask = nil
 	}
-	done, err := beside.BackUp(e.ctx, c.Store, c.Out, c.Reuse, ask)
+	done, err := offline.BackUp(e.ctx, c.Store, c.Out, c.Reuse, ask)
 	if err != nil {
 		return err
 	}

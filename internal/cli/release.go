@@ -17,7 +17,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/publish"
 	"swarmboot/internal/image/store"
-	"swarmboot/internal/origin/beside"
+	"swarmboot/internal/origin/offline"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
@@ -139,7 +139,7 @@ func inBytes(n int64) string { return humanize.Bytes(uint64(n)) }
 
 func (c *releaseFlags) intoStore(e *env, config publish.Config, result *released) error {
 	config.Publisher = localPublisher()
-	folder := beside.Folder{FS: vfs.OS, Dir: c.Store, Origins: c.Origins}
+	folder := offline.Folder{FS: vfs.OS, Dir: c.Store, Origins: c.Origins}
 	open := func(ctx context.Context) (publish.Destination, error) {
 		return publish.ToFarmStore(ctx, vfs.OS, c.Store, folder)
 	}

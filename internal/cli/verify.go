@@ -10,8 +10,8 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"swarmboot/internal/image/store"
-	"swarmboot/internal/origin/beside"
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/offline"
 	"swarmboot/internal/platform/vfs"
 )
 
@@ -47,7 +47,7 @@ func (c *verifyCommand) Run(e *env, line *kong.Context) error {
 		return err
 	}
 	defer st.Close()
-	found, err := beside.Folder{FS: vfs.OS, Dir: c.Store}.Inspect(e.ctx, st)
+	found, err := offline.Folder{FS: vfs.OS, Dir: c.Store}.Inspect(e.ctx, st)
 	if err != nil {
 		return err
 	}
@@ -97,7 +97,7 @@ func describeDamaged(damage store.Damage) string {
 	return damage.Name
 }
 
-func warnOfExcused(e *env, excused beside.Excused) {
+func warnOfExcused(e *env, excused offline.Excused) {
 	for _, host := range excused.Stranded {
 		e.log.Warn("a disk stands on an image that the farm has lost: publish that image again, or detach the disk", "host", host)
 	}

@@ -9,8 +9,8 @@ import (
 
 	"swarmboot/internal/image/publish"
 	"swarmboot/internal/image/store"
-	"swarmboot/internal/origin/beside"
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/offline"
 	"swarmboot/internal/platform/statefile"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/test/must"
@@ -43,7 +43,7 @@ func TestVerifyDoesNotMissWhatGCFreesMeanwhile(t *testing.T) {
 		must.Do(collected.Remove("old"))
 		report = must.Get(collected.Collect(t.Context(), store.Plan{Free: []string{"old"}}))
 	})
-	found := must.Get(beside.Folder{FS: vfs.OS, Dir: dir}.Inspect(t.Context(), checked)).Damaged
+	found := must.Get(offline.Folder{FS: vfs.OS, Dir: dir}.Inspect(t.Context(), checked)).Damaged
 	if len(found) > 0 || report.Freed == 0 {
 		t.Errorf("gc freed %d bytes, and verify found %+v", report.Freed, found)
 	}

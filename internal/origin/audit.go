@@ -29,7 +29,7 @@ func authorOf(ctx context.Context) catalog.Author {
 	return catalog.Author{Key: from.String(), Addr: from.addr}
 }
 
-// auditEntry is called with the council's lock held.
+// auditEntry is called with the log's lock held.
 func (o *Origin) auditEntry(command catalog.Command, outcome catalog.Outcome) {
 	audit := func(change string, details ...any) { o.auditBy(command.By, command.At, change, details...) }
 	if command.Bind != nil && command.Bind.Rereaders > 0 {

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"swarmboot/internal/image/store"
-	"swarmboot/internal/origin/beside"
 	"swarmboot/internal/origin/catalog"
-	"swarmboot/internal/origin/council"
+	"swarmboot/internal/origin/offline"
+	"swarmboot/internal/origin/raftlog"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/test/must"
 )
@@ -22,10 +22,10 @@ func TestABackupWithoutABootableImageFailsUnlessThatIsEarly(t *testing.T) {
 		r.publishTagged("rc1", firstRelease, "latest")
 		// behind becomes the store of an origin that has the log's entry for rc2, and has yet to copy the image.
 		source, behind := r.origins[0].dir, filepath.Join(t.TempDir(), "store")
-		must.Get(beside.BackUp(t.Context(), source, behind, "", nil))
+		must.Get(offline.BackUp(t.Context(), source, behind, "", nil))
 		check := func() {
-			must.Pass(t, council.BackUpLog(vfs.OS, source, behind, catalog.New(time.Now), time.Now()))
-			done, err := beside.BackUp(t.Context(), behind, filepath.Join(t.TempDir(), "backup"), "", nil)
+			must.Pass(t, raftlog.BackUpLog(vfs.OS, source, behind, catalog.New(time.Now), time.Now()))
+			done, err := offline.BackUp(t.Context(), behind, filepath.Join(t.TempDir(), "backup"), "", nil)
 			if early && (err != nil || !slices.Equal(done.Unfinished, []string{"rc2"})) || !early && !errors.Is(err, store.ErrIncomplete) {
 				t.Errorf("early is %v, and the backup gives %+v, %v", early, done, err)
 			}

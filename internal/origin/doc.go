@@ -1,5 +1,5 @@
 // Package origin is the daemon beside a store. On one port it serves pieces to the swarm, and the control API of package originapi.
-// It runs the state machine of package catalog on the log of package council. A witness is the same daemon with no images.
+// It runs the state machine of package catalog on the log of package raftlog. A witness is the same daemon with no images.
 //
 // # Looking up a name
 //

@@ -5,13 +5,13 @@ import (
 	"strings"
 	"testing"
 
-	"swarmboot/internal/origin/council"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/raftlog"
 )
 
 func TestAnUnknownOutcomeIsStatedOnce(t *testing.T) {
 	t.Parallel()
-	err := new(Origin).explain(council.ErrUnknown)
+	err := new(Origin).explain(raftlog.ErrUnknown)
 	if !errors.Is(err, originapi.ErrUnknown) || strings.Count(err.Error(), originapi.ErrUnknown.Error()) != 1 {
 		t.Errorf("a command is told %q", err)
 	}

@@ -9,8 +9,8 @@ import (
 
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
-	"swarmboot/internal/origin/council"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/raftlog"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -59,7 +59,7 @@ func (o *Origin) forget(r *http.Request, gone originapi.Forgetting) (was origina
 
 func (o *Origin) isMember(addr string) bool {
 	_, listed := o.catalog.Summary().Members[addr]
-	return addr != "" && (listed || slices.ContainsFunc(o.farm.Status().Seats, func(seat council.Seat) bool { return seat.Addr == addr }))
+	return addr != "" && (listed || slices.ContainsFunc(o.farm.Status().Seats, func(seat raftlog.Seat) bool { return seat.Addr == addr }))
 }
 
 func (o *Origin) awaitsMember(addr string) bool {
@@ -120,10 +120,10 @@ func (o *Origin) forgetMember(ctx context.Context, gone originapi.Forgetting) er
 	}
 	unseating, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if err := o.farm.Forget(unseating, gone.Addr, gone.Force); errors.Is(err, council.ErrNoMajority) && !gone.Force {
+	if err := o.farm.Forget(unseating, gone.Addr, gone.Force); errors.Is(err, raftlog.ErrNoMajority) && !gone.Force {
 		return retry.Later(fmt.Errorf("%w. If the members that do not answer are off, and stay off until this is done, add --force. "+
 			"That gives up any change which only they have", err))
-	} else if errors.Is(err, council.ErrNoMajority) || errors.Is(err, council.ErrUnknown) {
+	} else if errors.Is(err, raftlog.ErrNoMajority) || errors.Is(err, raftlog.ErrUnknown) {
 		return o.explain(err)
 	} else if err != nil {
 		return err

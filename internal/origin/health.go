@@ -14,9 +14,9 @@ import (
 
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
-	"swarmboot/internal/origin/council"
 	"swarmboot/internal/origin/dashboard"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/raftlog"
 	"swarmboot/internal/platform/health"
 	"swarmboot/internal/platform/retry"
 )
@@ -71,8 +71,8 @@ func (o *Origin) tryStore() error {
 
 // othersReach reports whether a member has its vote in a farm that would take it from a silent one.
 func (o *Origin) othersReach(addr string) bool {
-	voters := slices.DeleteFunc(o.farm.Status().Seats, func(seat council.Seat) bool { return !seat.Voter })
-	return len(voters) > 2 && slices.Contains(voters, council.Seat{Addr: addr, Voter: true})
+	voters := slices.DeleteFunc(o.farm.Status().Seats, func(seat raftlog.Seat) bool { return !seat.Voter })
+	return len(voters) > 2 && slices.Contains(voters, raftlog.Seat{Addr: addr, Voter: true})
 }
 
 func cutFrom(origin string) error {
@@ -166,7 +166,7 @@ func (o *Origin) tryLog() error {
 	switch {
 	case o.tryRead(touchesNothing) != nil:
 		works = dashboard.Names
-	case errors.Is(o.farm.Status().Problem, council.ErrNoMajority) || o.tryRead(nil) != nil:
+	case errors.Is(o.farm.Status().Problem, raftlog.ErrNoMajority) || o.tryRead(nil) != nil:
 		works = dashboard.Tags
 	case o.farm.Status().Problem == nil: // any other problem may stop changes or not, and is shown itself
 		works = dashboard.Changes

@@ -19,8 +19,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"swarmboot/internal/origin/catalog"
-	"swarmboot/internal/origin/council"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/raftlog"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs"
@@ -41,7 +41,7 @@ const (
 
 // membership is an origin's part in the log.
 type membership struct {
-	*council.Council
+	*raftlog.Log
 	run        string
 	folder     catalog.FarmID // the farm that the store was in when it was opened, if it says
 	olderPeers []string       // the origins that its catalogue from before the log names
@@ -88,15 +88,15 @@ func (o *Origin) join(config Config) error {
 		}
 		return o.withRoom(write)
 	}
-	o.farm.Council, err = council.Open(council.Config{
+	o.farm.Log, err = raftlog.Open(raftlog.Config{
 		Peers: o.peers.listed, FS: sharedFiles{o.disk}, Dir: config.Store, WithRoom: save, Log: o.log,
-		Machine: o.catalog, Format: catalog.Format, NewMachine: func() council.Machine { return catalog.New(time.Now) },
+		Machine: o.catalog, Format: catalog.Format, NewMachine: func() raftlog.Machine { return catalog.New(time.Now) },
 		Shown: o.showMark, SetAside: o.reviewLostLog, Redial: o.peers.redial,
 		Seed: func() []byte {
 			o.catalog.Audit(o.auditEntry) // an earlier run has logged the entries that were on the disk
 			return encoded
 		},
-		Found: catalog.Found, Outvoted: catalog.Outvoted, Inherit: catalog.Inherit, Call: o.callCouncil,
+		Found: catalog.Found, Outvoted: catalog.Outvoted, Inherit: catalog.Inherit, Call: o.callMember,
 	})
 	if err != nil {
 		return err
@@ -134,7 +134,7 @@ func (o *Origin) withRoom(write func() error) error {
 	return o.store.WithSpareRoom(write)
 }
 
-func (o *Origin) serveCouncil(w http.ResponseWriter, r *http.Request) error {
+func (o *Origin) serveRaft(w http.ResponseWriter, r *http.Request) error {
 	var message []byte
 	err := readRequest(w, r, func(body io.Reader) (err error) {
 		message, err = io.ReadAll(body)
@@ -188,7 +188,7 @@ func (o *Origin) explain(err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case !errors.Is(err, council.ErrNoMajority):
+	case !errors.Is(err, raftlog.ErrNoMajority):
 		return retry.Later(fmt.Errorf("%w: %s", originapi.ErrUnknown, err.Error()))
 	case len(o.catalog.Summary().Members) == 2:
 		err = fmt.Errorf("%w. Two members make changes only together: to go on while one is away, add a third with `swarmboot witness`", err)

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"swarmboot/internal/origin/catalog"
-	"swarmboot/internal/origin/council"
+	"swarmboot/internal/origin/raftlog"
 )
 
 // showMark takes a member's receipt, which needs no signature.
@@ -18,7 +18,7 @@ func (o *Origin) showMark(mark string) {
 // reviewLostLog names the changes in a log that has been set aside. Until the operator accepts their loss, its receipt stops the farm.
 func (o *Origin) reviewLostLog(dir string) {
 	lost := catalog.New(time.Now)
-	if _, _, err := council.Load(o.disk, dir, lost); err != nil {
+	if _, _, err := raftlog.Load(o.disk, dir, lost); err != nil {
 		o.log.Warn("cannot read a log that was set aside", "err", err)
 		return
 	}

@@ -12,8 +12,8 @@ import (
 
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
-	"swarmboot/internal/origin/council"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/raftlog"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
@@ -116,7 +116,7 @@ func TestAMemberThatIsKilledAsItGivesUpItsLogRemovesNothing(t *testing.T) {
 	})
 	s.start()
 	eventually(t, "it is about to delete the tombstone, and has saved all that it can", func() bool {
-		_, _, unsaved := council.Load(s.disk, s.dir, catalog.New(time.Now))
+		_, _, unsaved := raftlog.Load(s.disk, s.dir, catalog.New(time.Now))
 		return deleting.Load() && (unsaved == nil || strings.Contains(fmt.Sprint(s.farm.Status().Problem), "cannot save"))
 	})
 	s.stop()

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"swarmboot/internal/origin/catalog"
-	"swarmboot/internal/origin/council"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/raftlog"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs/crashfs"
@@ -306,7 +306,7 @@ func TestAChangeThatOnlyForgottenMembersHadIsKeptAsideOnceItsLossIsAccepted(t *t
 		folders, _ := other.disk.ReadDir("/store/lost-logs")
 		for _, folder := range folders {
 			kept := catalog.New(time.Now)
-			if _, _, err := council.Load(other.disk, "/store/lost-logs/"+folder.Name(), kept); err == nil {
+			if _, _, err := raftlog.Load(other.disk, "/store/lost-logs/"+folder.Name(), kept); err == nil {
 				return kept.Beyond(last.catalog) == "tag good latest"
 			}
 		}

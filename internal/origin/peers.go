@@ -21,7 +21,7 @@ type route struct {
 	addr, purpose string
 }
 
-func (p *peers) council(addr string) *originapi.Client { return p.client(route{addr, "log"}) }
+func (p *peers) forLog(addr string) *originapi.Client  { return p.client(route{addr, "log"}) }
 func (p *peers) control(addr string) *originapi.Client { return p.client(route{addr, "lookups"}) }
 func (p *peers) bulk(addr string) *originapi.Client    { return p.client(route{addr, "pieces"}) }
 

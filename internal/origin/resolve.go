@@ -11,8 +11,8 @@ import (
 
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
-	"swarmboot/internal/origin/council"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/raftlog"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 )
@@ -90,7 +90,7 @@ func (o *Origin) lookUpAnyhow(ctx context.Context, q originapi.Confirmation) (or
 	if !retry.Worthwhile(doubt) {
 		return originapi.Answer{Record: record}, doubt
 	}
-	if errors.Is(doubt, council.ErrNoMajority) {
+	if errors.Is(doubt, raftlog.ErrNoMajority) {
 		if answer, err := o.passOn(ctx, q); !retry.Worthwhile(err) {
 			return answer, err
 		}
@@ -128,7 +128,7 @@ func (o *Origin) lastKnown(name string) (store.Record, error) {
 // votes reports whether waiting for an election can help this member.
 func (o *Origin) votes() bool {
 	status := o.farm.Status()
-	return status.Awake && slices.Contains(status.Seats, council.Seat{Addr: status.Self, Voter: true})
+	return status.Awake && slices.Contains(status.Seats, raftlog.Seat{Addr: status.Self, Voter: true})
 }
 
 // lookUpConfirmed gives what a word meant at some moment of the call. Its doubts are worth retrying, and its verdicts are not.

@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"swarmboot/internal/origin/beside"
+	"swarmboot/internal/origin/offline"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
@@ -23,8 +23,8 @@ import (
 // from any caller, asks the other members for theirs, and announces their sum to its hosts, which call if their own differs.
 
 const (
-	keysFile    = beside.KeysFile
-	keysVersion = beside.KeysVersion
+	keysFile    = offline.KeysFile
+	keysVersion = offline.KeysVersion
 	// rereadPeriod is how soon a keysFile that is damaged or deleted under the member is written again.
 	rereadPeriod = 3 * time.Second
 	// pullPeriod is the pause between asking the other members. `revoke` tells all that it can reach by itself.
@@ -96,7 +96,7 @@ func (o *Origin) openKeyBook() error {
 	if err != nil {
 		return err
 	}
-	seal, err := statefile.ReadOrSetAside[beside.Seal](o.disk, filepath.Join(o.dir, beside.SealFile), beside.SealVersion, o.log)
+	seal, err := statefile.ReadOrSetAside[offline.Seal](o.disk, filepath.Join(o.dir, offline.SealFile), offline.SealVersion, o.log)
 	if !seal.Taken.IsZero() {
 		o.log.Warn("this store is a backup, so a key that was revoked since works again unless another member or a host knows better: "+
 			"check `swarmboot revoke --list`, and revoke again any that it lacks", "taken", seal.Taken)
@@ -140,7 +140,7 @@ func (o *Origin) saveKeyBook() error {
 		return statefile.Write(sharedFiles{o.disk}, filepath.Join(o.dir, keysFile), keysVersion, record)
 	})
 	if err == nil && b.sealed {
-		b.sealed = o.disk.Remove(filepath.Join(o.dir, beside.SealFile)) != nil
+		b.sealed = o.disk.Remove(filepath.Join(o.dir, offline.SealFile)) != nil
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -207,16 +207,16 @@ func (o *Origin) pullAllRevocations() error {
 	return nil // the origin's health tells of a member that does not answer
 }
 
-// callCouncil takes a member's revocations before its log. So a member that starts on a backup refuses those keys
+// callMember takes a member's revocations before its log. So a member that starts on a backup refuses those keys
 // before it can confirm a lookup or make a change.
-func (o *Origin) callCouncil(ctx context.Context, member string, message []byte) ([]byte, error) {
+func (o *Origin) callMember(ctx context.Context, member string, message []byte) ([]byte, error) {
 	if _, pulled := o.keyBook.pulled.Load(member); !pulled {
 		// A second connection would make the log queue twice behind the hosts that return after a restart.
-		if err := o.pullRevocations(ctx, member, o.peers.council(member)); err != nil {
+		if err := o.pullRevocations(ctx, member, o.peers.forLog(member)); err != nil {
 			return nil, err
 		}
 	}
-	return o.peers.council(member).Council(ctx, message)
+	return o.peers.forLog(member).Raft(ctx, message)
 }
 
 func (o *Origin) describeKeyUse(r *http.Request, name string) (originapi.KeyUse, error) {

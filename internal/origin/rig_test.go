@@ -28,10 +28,10 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/publish"
 	"swarmboot/internal/image/store"
-	"swarmboot/internal/origin/beside"
 	"swarmboot/internal/origin/catalog"
-	"swarmboot/internal/origin/council"
+	"swarmboot/internal/origin/offline"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/raftlog"
 	netgate "swarmboot/internal/platform/gate"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs"
@@ -178,7 +178,7 @@ func (r *rig) settle() {
 	eventually(r.t, "the members have joined", func() bool {
 		return !slices.ContainsFunc(running, func(s *site) bool {
 			members, status := s.catalog.Summary().Members, s.farm.Status()
-			return !s.votes() || status.Problem != nil || slices.ContainsFunc(status.Seats, func(seat council.Seat) bool { return !seat.Voter }) ||
+			return !s.votes() || status.Problem != nil || slices.ContainsFunc(status.Seats, func(seat raftlog.Seat) bool { return !seat.Voter }) ||
 				slices.ContainsFunc(running, func(other *site) bool { return members[other.farm.Status().Self].Run != other.farm.run })
 		})
 	})
@@ -331,8 +331,8 @@ func (s *site) tryLocally(name string, image []byte) (store.Record, error) {
 		}})
 }
 
-func (s *site) folder() beside.Folder {
-	return beside.Folder{FS: s.disk, Dir: s.dir, Origins: s.peers[:min(len(s.peers), len(s.rig.origins))]}
+func (s *site) folder() offline.Folder {
+	return offline.Folder{FS: s.disk, Dir: s.dir, Origins: s.peers[:min(len(s.peers), len(s.rig.origins))]}
 }
 
 // client talks to some origins, or to all if none is given.

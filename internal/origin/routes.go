@@ -26,7 +26,7 @@ func (o *Origin) routes() http.Handler {
 	mux := http.NewServeMux()
 	member := func(path string, h handler, roles ...keys.Role) { mux.Handle("POST "+path, o.guard(h, roles)) }
 	route := func(path string, h handler, roles ...keys.Role) { member(path, o.asOrigin(o.unlessHung(h)), roles...) }
-	member(originapi.PathCouncil, o.serveCouncil, keys.Origin)
+	member(originapi.PathRaft, o.serveRaft, keys.Origin)
 	member(originapi.PathConfirm, answer(o.confirmForPeer), keys.Origin)
 	member(originapi.PathIdentify, o.unlessHung(answer(o.identify)), everyone...)
 	member(originapi.PathWatch, answer(o.giveView), everyone...)
@@ -153,7 +153,7 @@ func readRequest(w http.ResponseWriter, r *http.Request, parse func(io.Reader) e
 		return err
 	}
 	limit := int64(originapi.MaxMessage)
-	if r.URL.Path == originapi.PathCouncil {
+	if r.URL.Path == originapi.PathRaft {
 		limit = originapi.MaxReply
 	}
 	err := parse(http.MaxBytesReader(w, r.Body, limit))

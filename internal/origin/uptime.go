@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"swarmboot/internal/origin/council"
+	"swarmboot/internal/origin/raftlog"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -49,6 +49,6 @@ func (u *uptime) beat(counts bool) {
 func (o *Origin) countUptime() {
 	for running := true; running; running = retry.Sleep(o.ctx, beatPeriod) {
 		status := o.farm.Status()
-		o.uptime.beat(status.Awake && !errors.Is(status.Problem, council.ErrNoMajority))
+		o.uptime.beat(status.Awake && !errors.Is(status.Problem, raftlog.ErrNoMajority))
 	}
 }

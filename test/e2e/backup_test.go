@@ -14,7 +14,7 @@ import (
 
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/lab/rig"
-	"swarmboot/internal/origin/beside"
+	"swarmboot/internal/origin/offline"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/test/must"
 )
@@ -130,8 +130,8 @@ func TestABackupCopiesOnlyWhatIsNewAndNeverHidesDamage(t *testing.T) {
 	o := operatorOf(t, rig.Config{Hosts: 1, Origins: 1})
 	o.image("rc.raw", smallImage+"1")
 	o.run("publish rc.raw --name rc --store store --origins none")
-	first := runJSON[beside.BackedUp](o, "backup --store store --out first/")
-	second := runJSON[beside.BackedUp](o, "backup --store store --out second --reuse first")
+	first := runJSON[offline.BackedUp](o, "backup --store store --out first/")
+	second := runJSON[offline.BackedUp](o, "backup --store store --out second --reuse first")
 	if first.Images != 1 || first.Reused != 0 || second.Copied > 4096 || second.Copied+second.Reused != first.Copied {
 		t.Errorf("got %+v, and then %+v", first, second)
 	}
@@ -193,7 +193,7 @@ func TestABackupCopiesAgainAPackThatHasRottedInTheLastOne(t *testing.T) {
 	}
 	o.run("backup --store store --out first")
 	o.rot(must.Get(filepath.Glob(o.path("first/packs/*")))[0])
-	if second := runJSON[beside.BackedUp](o, "backup --store store --out second --reuse first"); second.Reused == 0 {
+	if second := runJSON[offline.BackedUp](o, "backup --store store --out second --reuse first"); second.Reused == 0 {
 		t.Error("the sound pack was not reused")
 	}
 	o.run("verify --origins none --store second", "2 images: 0 damaged")
@@ -294,7 +294,7 @@ func TestVerifyAndBackupExcuseAnImageThatWasNeverSafe(t *testing.T) {
 	t.Log("the publish ends with:", o.publishEarly(ctx, o.image("rc.raw", "gen:16MiB"), withholding, func(store.Record) { kill() }))
 	for _, out := range []string{"live", "removed"} {
 		o.run("verify --origins none --store "+o.Origins[0].Data, " 0 damaged")
-		done := runJSON[beside.BackedUp](o, "backup --store "+o.Origins[0].Data+" --out "+out)
+		done := runJSON[offline.BackedUp](o, "backup --store "+o.Origins[0].Data+" --out "+out)
 		if named := slices.Contains(done.Unfinished, "rc"); named != (out == "live") {
 			t.Errorf("with the image %s, the backup is %+v", out, done)
 		}

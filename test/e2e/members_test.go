@@ -13,7 +13,7 @@ import (
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/rigtest"
 	"swarmboot/internal/origin/catalog"
-	"swarmboot/internal/origin/council"
+	"swarmboot/internal/origin/raftlog"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/test/must"
 )
@@ -86,8 +86,8 @@ func (f releasedFarm) seated(members rig.Group) {
 	f.t.Helper()
 	for _, m := range members {
 		f.until(m.Name+" has saved who votes", func() bool {
-			seats, _, err := council.Load(vfs.OS, m.Data, catalog.New(time.Now))
-			return err == nil && len(seats) == len(members) && !slices.ContainsFunc(seats, func(s council.Seat) bool { return !s.Voter })
+			seats, _, err := raftlog.Load(vfs.OS, m.Data, catalog.New(time.Now))
+			return err == nil && len(seats) == len(members) && !slices.ContainsFunc(seats, func(s raftlog.Seat) bool { return !s.Voter })
 		})
 	}
 }
@@ -280,7 +280,7 @@ func TestAnUnknownOutcomeIsSaidAndARepeatSettlesIt(t *testing.T) {
 	data := o.image("rc2.raw", smallImage+"2")
 	isSaved := func() bool {
 		saved := catalog.New(time.Now)
-		_, _, _ = council.Load(vfs.OS, o.Origins[0].Data, saved) // if that fails, it has no tag
+		_, _, _ = raftlog.Load(vfs.OS, o.Origins[0].Data, saved) // if that fails, it has no tag
 		_, err := saved.LookUp("latest")
 		return err == nil
 	}

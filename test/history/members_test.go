@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"swarmboot/internal/origin/catalog"
-	"swarmboot/internal/origin/council"
+	"swarmboot/internal/origin/raftlog"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/test/poll"
 )
@@ -15,11 +15,11 @@ import (
 // loggedRun returns the latest run of a member that the log in this machine's folder has, and whether that log gives it a vote.
 func (m *machine) loggedRun(member *machine) (run string, votes bool) {
 	saved := catalog.New(time.Now)
-	seats, _, err := council.Load(vfs.OS, m.Data, saved)
+	seats, _, err := raftlog.Load(vfs.OS, m.Data, saved)
 	if err != nil { // it has no sound log yet
 		return "", false
 	}
-	return saved.Summary().Members[member.Addr].Run, slices.Contains(seats, council.Seat{Addr: member.Addr, Voter: true})
+	return saved.Summary().Members[member.Addr].Run, slices.Contains(seats, raftlog.Seat{Addr: member.Addr, Voter: true})
 }
 
 // noteRuns comes before a member starts, so that its new run can be told from those that it may copy from a log.

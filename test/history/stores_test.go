@@ -15,7 +15,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/lab/rig"
-	"swarmboot/internal/origin/beside"
+	"swarmboot/internal/origin/offline"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/test/history/check"
 	"swarmboot/test/must"
@@ -147,7 +147,7 @@ func (m *machine) verify(from rig.Group) error {
 
 // loggedImages lists the images that an origin's saved catalogue names. Its store may have no record of them yet.
 func (m *machine) loggedImages() []store.Record {
-	named, _, _ := beside.Folder{FS: readOnly{vfs.OS}, Dir: m.Data}.Check(nil) // a damaged catalogue names none
+	named, _, _ := offline.Folder{FS: readOnly{vfs.OS}, Dir: m.Data}.Check(nil) // a damaged catalogue names none
 	return named
 }
 

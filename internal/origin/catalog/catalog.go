@@ -11,7 +11,7 @@ import (
 )
 
 // Catalog is one member's copy of the State, and what only that member knows: which images its store holds, and what hosts have
-// just told it. It is a council.Machine, and is safe for concurrent use.
+// just told it. It is a raftlog.Machine, and is safe for concurrent use.
 type Catalog struct {
 	now func() time.Time
 

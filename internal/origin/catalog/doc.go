@@ -4,7 +4,7 @@
 // # The state machine
 //
 // Every origin and witness has a Catalog, which applies the same Commands in the same order: those of the log in package
-// council. State is the result. Applying a command reads nothing but the state and the command, so all members agree on its
+// raftlog. State is the result. Applying a command reads nothing but the state and the command, so all members agree on its
 // Outcome. To add a kind of entry, give Command a field and State.apply a case. Whatever an earlier release would apply differently
 // must depend on State.Format.
 //

@@ -22,7 +22,7 @@ const (
 	// and keeps older programs from starting on it.
 	markerFile    = "catalog.json"
 	markerVersion = 2
-	// logFile is package council's. Beside it, tombstones with no sound marker do not show that the folder is from before farms had IDs.
+	// logFile is package raftlog's. Beside it, tombstones with no sound marker do not show that the folder is from before farms had IDs.
 	logFile = "log.json"
 
 	// originalFarm is every farm from before there were IDs.

@@ -18,7 +18,7 @@ import (
 
 // The paths that origins use among themselves.
 const (
-	PathCouncil = "/council" // a message of package council -> its reply
+	PathRaft    = "/council" // a message of package raftlog -> its reply
 	PathConfirm = "/confirm" // Confirmation -> Answer, without a plan
 	PathStock   = "/stock"   // -> Stock
 	PathPieces  = "/pieces"  // []piece.Name -> those that the origin has, see AppendPiece
@@ -48,19 +48,19 @@ func (c *Client) Confirm(ctx context.Context, question Confirmation) (Answer, er
 	return call[Answer](ctx, c, c.origins[0], PathConfirm, question)
 }
 
-// Council carries a message of the log to the client's only member. The reply may have the whole log, so only its beginning
+// Raft carries a message of the log to the client's only member. The reply may have the whole log, so only its beginning
 // has a time limit. After that, the connection's pings find a member that has died.
 //
 // A connection on which the reply does not begin in time is closed, since after a cut TCP may wait as long again before it resends.
 // A dial that is slow goes on, for the next call.
-func (c *Client) Council(ctx context.Context, message []byte) ([]byte, error) {
+func (c *Client) Raft(ctx context.Context, message []byte) ([]byte, error) {
 	const timeout, slowestRate = 3 * time.Second, 250_000 // bytes a second
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var used net.Conn
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { used = info.Conn }})
 	silent := time.AfterFunc(timeout+time.Duration(len(message))*time.Second/slowestRate, cancel)
-	body, err := c.post(ctx, c.origins[0], PathCouncil, bytes.NewReader(message))
+	body, err := c.post(ctx, c.origins[0], PathRaft, bytes.NewReader(message))
 	if late := !silent.Stop(); err != nil {
 		if conn, ok := used.(*tls.Conn); ok && late {
 			conn.NetConn().Close()

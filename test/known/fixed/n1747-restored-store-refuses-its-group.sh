@@ -1,7 +1,7 @@
 #!/bin/bash
 # Promises I16 and U4: members of the group swarmboot can `publish --store`, and the manual's three steps restore a farm.
 # After such a restore, that publish exits 1 with "permission denied", although the unit has set the store's own mode again.
-# Cause: BackUp (internal/origin/beside/backup.go) makes its folder 0700, so what is in it gets no access for the group, and `cp -a` keeps that.
+# Cause: BackUp (internal/origin/offline/backup.go) makes its folder 0700, so what is in it gets no access for the group, and `cp -a` keeps that.
 # CONTROL=1 restores a `cp -a` of the store.
 . "$(dirname "$0")/start-releases.bash"
 

@@ -1,7 +1,7 @@
 #!/bin/bash
 # N1762: no attempt at a backup destroys an earlier one until it has a better copy. A killed attempt has the packs and no records,
 # and the next deleted it, although the store had lost a pack since.
-# Cause: checkHasImagesOf (internal/origin/beside/attempts.go) went by the earlier attempt's records. CONTROL=1 loses no pack.
+# Cause: checkHasImagesOf (internal/origin/offline/attempts.go) went by the earlier attempt's records. CONTROL=1 loses no pack.
 # Usage: $0 PATH_TO_SWARMBOOT, as root. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
 [ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net bash "$0" "$@"
 ip link set lo up || exit 2

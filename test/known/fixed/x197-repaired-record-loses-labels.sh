@@ -1,7 +1,7 @@
 #!/bin/bash
 # Promises A1, C15 and G13: labels are for ever, `verify` repairs a store, and a lone origin that loses its log keeps its images.
 # `verify` writes a lost record again without its labels and publisher, and so does `backup`. The log hides that until it is lost too.
-# Cause: Folder.Check and checkWhole (internal/origin/beside) pass bare records to Store.Restore, without WithProvenance.
+# Cause: Folder.Check and checkWhole (internal/origin/offline) pass bare records to Store.Restore, without WithProvenance.
 # CONTROL=1 loses only the log.
 . "$(dirname "$0")/start-releases.bash"
 

@@ -2,7 +2,7 @@
 # Promises C15 and U4: `verify` exits 1 if damage remains in the store, and says what to do.
 # After a restore, a host has a disk on an image that is newer than the backup. `verify` of the sound store exits 1, calls that image removed,
 # and points to `gc --dry-run`, which names no host. `farm` and `vms` do not show that the disk has lost its image.
-# Cause: Folder.Check (internal/origin/beside/beside.go) needs every digest that a host uses, and Store.Verify takes one with no record
+# Cause: Folder.Check (internal/origin/offline/beside.go) needs every digest that a host uses, and Store.Verify takes one with no record
 # for a removed image. CONTROL=1 detaches the disk before the restore.
 . "$(dirname "$0")/start-releases.bash"
 

@@ -1,4 +1,4 @@
-package beside
+package offline
 
 import (
 	"cmp"
@@ -15,7 +15,7 @@ import (
 
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
-	"swarmboot/internal/origin/council"
+	"swarmboot/internal/origin/raftlog"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/statefile"
 	"swarmboot/internal/platform/vfs"
@@ -90,7 +90,7 @@ func (f Folder) copyFrom(ctx context.Context, backup *store.Backup, dir string, 
 		if err := backup.CopyFiles(ctx, "", ".json"); err != nil {
 			return err
 		}
-		err := council.BackUpLog(vfs.OS, dir, f.Dir, catalog.New(time.Now), began) // its two files may just have been caught at different ages
+		err := raftlog.BackUpLog(vfs.OS, dir, f.Dir, catalog.New(time.Now), began) // its two files may just have been caught at different ages
 		if errors.Is(err, statefile.ErrDamaged) || errors.Is(err, syscall.EIO) {
 			return nil
 		}

@@ -1,4 +1,4 @@
-package council
+package raftlog
 
 import (
 	"errors"
@@ -6,7 +6,7 @@ import (
 	"io/fs"
 	"path/filepath"
 
-	"swarmboot/internal/origin/council/member"
+	"swarmboot/internal/origin/raftlog/member"
 	"swarmboot/internal/platform/statefile"
 	"swarmboot/internal/platform/vfs"
 )
@@ -18,7 +18,7 @@ const (
 )
 
 // read returns the saved log, or a lone origin's second copy if that is damaged. To delete both files is to give the log up.
-func (c *Council) read() (member.Log, error) {
+func (c *Log) read() (member.Log, error) {
 	log, err := c.files.read()
 	spare, spareErr := c.spare.read()
 	c.noSpare = errors.Is(spareErr, fs.ErrNotExist)
@@ -41,7 +41,7 @@ func CheckSpare(disk vfs.FS, dir string) error {
 }
 
 // write saves a log. A second copy exists only while it has every change, so it goes before another member can make one.
-func (c *Council) write(log *member.Log) error {
+func (c *Log) write(log *member.Log) error {
 	twice := log.Lone() && log.Format > firstVersion // 0.5.0 would leave it behind
 	if !twice && !c.noSpare {
 		if err := c.spare.remove(); err != nil {
@@ -57,7 +57,7 @@ func (c *Council) write(log *member.Log) error {
 }
 
 // setAside keeps logs that are about to be replaced, each in a folder of its own.
-func (c *Council) setAside(logs []member.Log) error {
+func (c *Log) setAside(logs []member.Log) error {
 	for _, log := range logs {
 		dir := filepath.Join(c.config.Dir, asideDir, fmt.Sprintf("%d-%d-%08x", log.Base.Era.Epoch, log.Commit, log.Chain(log.Commit)))
 		if err := c.config.WithRoom(func() error { return (&files{fs: c.config.FS, dir: dir}).write(&log) }); err != nil {
@@ -72,7 +72,7 @@ func (c *Council) setAside(logs []member.Log) error {
 	return nil
 }
 
-func (c *Council) listSetAside() error {
+func (c *Log) listSetAside() error {
 	parent := filepath.Join(c.config.Dir, asideDir)
 	entries, err := c.config.FS.ReadDir(parent)
 	if errors.Is(err, fs.ErrNotExist) || c.config.SetAside == nil {

@@ -1,4 +1,4 @@
-package council_test
+package raftlog_test
 
 import (
 	"slices"

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"swarmboot/internal/origin/council/member"
+	"swarmboot/internal/origin/raftlog/member"
 	"swarmboot/test/slow"
 )
 

@@ -1,11 +1,11 @@
-package council_test
+package raftlog_test
 
 import (
 	"fmt"
 	"strings"
 	"testing"
 
-	"swarmboot/internal/origin/council"
+	"swarmboot/internal/origin/raftlog"
 	"swarmboot/test/must"
 )
 
@@ -18,7 +18,7 @@ func TestALargeEntryIsNotWrittenAgainWithEachSmallOne(t *testing.T) {
 	}
 	f.stop("a")
 	loaded := &words{}
-	_, _, err := council.Load(f.disk("a"), "/store", loaded)
+	_, _, err := raftlog.Load(f.disk("a"), "/store", loaded)
 	if size := must.Get(f.disk("a").Stat("/store/log.json")).Size(); err != nil || size > 10<<10 || loaded.get("hosts") != large {
 		t.Errorf("the log has %d bytes, and loading it gave %v", size, err)
 	}

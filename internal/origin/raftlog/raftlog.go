@@ -1,4 +1,4 @@
-package council
+package raftlog
 
 import (
 	"context"
@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"swarmboot/internal/origin/council/member"
+	"swarmboot/internal/origin/raftlog/member"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/statefile"
 	"swarmboot/internal/platform/vfs"
@@ -26,12 +26,12 @@ const (
 )
 
 type (
-	// Machine is the state that the log's commands change. The council calls it with its own lock held,
-	// so nobody may call the council while holding the machine's lock.
+	// Machine is the state that the log's commands change. The log calls it with its own lock held,
+	// so nobody may call the log while holding the machine's lock.
 	Machine = member.Machine
 	// Seat is a member's place in the log.
 	Seat = member.Seat
-	// Status is what a member knows of the council.
+	// Status is what a member knows of the log and its members.
 	Status = member.Status
 )
 
@@ -79,8 +79,8 @@ type Config struct {
 	Log  *slog.Logger
 }
 
-// Council is one running member. Its methods are safe for concurrent use.
-type Council struct {
+// Log is one running member. Its methods are safe for concurrent use.
+type Log struct {
 	config  Config
 	files   files
 	spare   files
@@ -98,14 +98,14 @@ type Council struct {
 
 // Open restores Machine to the committed state on the disk, if there is a log, and begins to wake.
 // A damaged log counts as an empty disk, except that no new farm is founded in its place.
-func Open(config Config) (*Council, error) {
+func Open(config Config) (*Log, error) {
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
 	if config.WithRoom == nil {
 		config.WithRoom = func(write func() error) error { return write() }
 	}
-	c := &Council{config: config, files: files{fs: config.FS, dir: config.Dir}, progressed: make(chan struct{})}
+	c := &Log{config: config, files: files{fs: config.FS, dir: config.Dir}, progressed: make(chan struct{})}
 	c.spare = files{fs: config.FS, dir: filepath.Join(config.Dir, spareDir)}
 	saved, err := c.read()
 	var damage error
@@ -133,14 +133,14 @@ func Open(config Config) (*Council, error) {
 }
 
 // update changes the member, and starts the work that follows.
-func (c *Council) update(change func()) {
+func (c *Log) update(change func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	change()
 	c.flush()
 }
 
-func (c *Council) flush() {
+func (c *Log) flush() {
 	if c.ctx.Err() != nil {
 		return
 	}
@@ -165,7 +165,7 @@ func (c *Council) flush() {
 	}
 }
 
-func (c *Council) tick() {
+func (c *Log) tick() {
 	for interval := time.Duration(0); retry.Sleep(c.ctx, interval); {
 		c.update(func() {
 			c.member.Tick()
@@ -174,7 +174,7 @@ func (c *Council) tick() {
 	}
 }
 
-func (c *Council) save(log *member.Log, displaced []member.Log) {
+func (c *Log) save(log *member.Log, displaced []member.Log) {
 	err := c.setAside(displaced)
 	if err == nil {
 		err = c.write(log)
@@ -187,7 +187,7 @@ func (c *Council) save(log *member.Log, displaced []member.Log) {
 }
 
 // call returns nil if it fails.
-func (c *Council) call(request *member.Request) *member.Reply {
+func (c *Log) call(request *member.Request) *member.Reply {
 	var reply member.Reply
 	data, err := json.Marshal(request)
 	if err == nil {
@@ -203,7 +203,7 @@ func (c *Council) call(request *member.Request) *member.Reply {
 }
 
 // Serve answers another member's Call. It never waits.
-func (c *Council) Serve(_ context.Context, data []byte) ([]byte, error) {
+func (c *Log) Serve(_ context.Context, data []byte) ([]byte, error) {
 	var request member.Request
 	if err := json.Unmarshal(data, &request); err != nil {
 		return nil, fmt.Errorf("cannot read a member's request: %w", err)
@@ -215,7 +215,7 @@ func (c *Council) Serve(_ context.Context, data []byte) ([]byte, error) {
 	return json.Marshal(reply)
 }
 
-func (c *Council) serve(request *member.Request) (*member.Reply, error) {
+func (c *Log) serve(request *member.Request) (*member.Reply, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.ctx.Err() != nil {
@@ -229,8 +229,8 @@ func (c *Council) serve(request *member.Request) (*member.Reply, error) {
 }
 
 // Read returns nil once Machine has every change that was made before the call. touches says whether an uncommitted command matters
-// to this reader, and is called with the council's lock held. If it is nil, a majority must confirm. When ctx ends, Read returns ErrNoMajority.
-func (c *Council) Read(ctx context.Context, touches func(command []byte) bool) error {
+// to this reader, and is called with the log's lock held. If it is nil, a majority must confirm. When ctx ends, Read returns ErrNoMajority.
+func (c *Log) Read(ctx context.Context, touches func(command []byte) bool) error {
 	read := member.NewRead(touches)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -257,13 +257,13 @@ func (c *Council) Read(ctx context.Context, touches func(command []byte) bool) e
 
 // Propose commits a command, and returns its result once it is applied here. The command may be applied more than once.
 // The error is ErrNoMajority if it will never be applied, and otherwise ErrUnknown.
-func (c *Council) Propose(ctx context.Context, command []byte) (result []byte, err error) {
+func (c *Log) Propose(ctx context.Context, command []byte) (result []byte, err error) {
 	var proposal *member.Proposal
 	c.update(func() { proposal = c.member.Propose(command) })
 	return c.await(ctx, proposal)
 }
 
-func (c *Council) await(ctx context.Context, proposal *member.Proposal) ([]byte, error) {
+func (c *Log) await(ctx context.Context, proposal *member.Proposal) ([]byte, error) {
 	select {
 	case <-proposal.Done:
 		return proposal.Result, proposal.Err
@@ -276,7 +276,7 @@ func (c *Council) await(ctx context.Context, proposal *member.Proposal) ([]byte,
 
 // Forget takes the seat of the member at an address. With no majority that needs force, which begins a new epoch with the members that answer.
 // A forgotten member rejoins when it starts again.
-func (c *Council) Forget(ctx context.Context, addr string, force bool) error {
+func (c *Log) Forget(ctx context.Context, addr string, force bool) error {
 	if !force {
 		return c.forget(ctx, addr)
 	}
@@ -301,7 +301,7 @@ func (c *Council) Forget(ctx context.Context, addr string, force bool) error {
 	return err
 }
 
-func (c *Council) forget(ctx context.Context, addr string) (err error) {
+func (c *Log) forget(ctx context.Context, addr string) (err error) {
 	var proposal *member.Proposal
 	c.update(func() { proposal, err = c.member.Forget(addr) })
 	if err == nil {
@@ -311,28 +311,28 @@ func (c *Council) forget(ctx context.Context, addr string) (err error) {
 }
 
 // Pending returns the commands in this member's log that are not known to be committed.
-func (c *Council) Pending() [][]byte {
+func (c *Log) Pending() [][]byte {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.member.Pending()
 }
 
-// Status returns what this member knows of the council.
-func (c *Council) Status() Status {
+// Status returns what this member knows of the log and its members.
+func (c *Log) Status() Status {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.member.Status()
 }
 
 // AlwaysAlone reports whether this member's log tells of no other, present or forgotten.
-func (c *Council) AlwaysAlone() bool {
+func (c *Log) AlwaysAlone() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.member.AlwaysAlone()
 }
 
 // Close stops the member. It gives the disk a second to finish its saves, on which no promise depends.
-func (c *Council) Close() error {
+func (c *Log) Close() error {
 	timeout := time.After(closeWait)
 	c.mu.Lock()
 	for waiting := true; waiting && c.saving != nil && c.ctx.Err() == nil; {

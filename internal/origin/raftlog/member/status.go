@@ -11,7 +11,7 @@ import (
 
 const cannotSave = " cannot save its log, so make room on its disk or mend it: "
 
-// Status is what a member knows of the council.
+// Status is what a member knows of the log and its members.
 type Status struct {
 	Run           string   // new for each process
 	Self          string   // its address, as the log or its peers have it; "" if it is lone, or does not know yet
@@ -145,7 +145,7 @@ func (m *Member) wakingProblem() error {
 // NoMajority returns ErrNoMajority, with the cause.
 func (m *Member) NoMajority() error { return fmt.Errorf("%w: %w", ErrNoMajority, m.obstacle()) }
 
-// obstacle says why the council may be unable to answer.
+// obstacle says why the log may be unable to answer.
 func (m *Member) obstacle() error {
 	if m.seated == nil {
 		return m.problem()

@@ -1,4 +1,4 @@
-package council
+package raftlog
 
 import (
 	"cmp"
@@ -6,7 +6,7 @@ import (
 	"io/fs"
 	"time"
 
-	"swarmboot/internal/origin/council/member"
+	"swarmboot/internal/origin/raftlog/member"
 	"swarmboot/internal/platform/vfs"
 )
 
@@ -32,7 +32,7 @@ func BackUpLog(disk vfs.FS, from, to string, machine Machine, taken time.Time) e
 
 // Restored returns the time of the backup that is all that the farm has, or zero. It may be set for a while in a sound farm,
 // until this member has heard the others.
-func (c *Council) Restored() time.Time {
+func (c *Log) Restored() time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.member.Backup().Taken

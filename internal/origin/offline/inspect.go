@@ -1,4 +1,4 @@
-package beside
+package offline
 
 import (
 	"context"
@@ -12,7 +12,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
-	"swarmboot/internal/origin/council"
+	"swarmboot/internal/origin/raftlog"
 	"swarmboot/internal/platform/vfs"
 )
 
@@ -162,7 +162,7 @@ func (f Folder) owed(st *store.Store) (debts, error) {
 }
 
 func (f Folder) checkSpareLog() error {
-	if err := council.CheckSpare(f.FS, f.Dir); err != nil {
+	if err := raftlog.CheckSpare(f.FS, f.Dir); err != nil {
 		return fmt.Errorf("the second copy of the store's catalogue needs `swarmboot images --check`, or a start of its origin: %w", err)
 	}
 	return nil

@@ -1,4 +1,4 @@
-package council_test
+package raftlog_test
 
 import (
 	"errors"
@@ -9,14 +9,14 @@ import (
 	"testing"
 	"time"
 
-	"swarmboot/internal/origin/council"
+	"swarmboot/internal/origin/raftlog"
 )
 
 const briefly = 300 * time.Millisecond
 
 func TestALoneOriginNeedsNoSetUpAndCanMove(t *testing.T) {
 	f := newFarm(t)
-	if _, _, err := council.Load(f.disk("a"), "/store", &words{}); !errors.Is(err, fs.ErrNotExist) {
+	if _, _, err := raftlog.Load(f.disk("a"), "/store", &words{}); !errors.Is(err, fs.ErrNotExist) {
 		t.Fatalf("an empty store gave %v", err)
 	}
 	a := f.start("a")
@@ -27,7 +27,7 @@ func TestALoneOriginNeedsNoSetUpAndCanMove(t *testing.T) {
 		a.set(fmt.Sprint("tag=", i))
 	}
 	loaded := &words{}
-	if seats, pending, err := council.Load(f.disk("a"), "/store", loaded); err != nil || len(seats) != 1 || pending != nil || loaded.get("tag") != "299" {
+	if seats, pending, err := raftlog.Load(f.disk("a"), "/store", loaded); err != nil || len(seats) != 1 || pending != nil || loaded.get("tag") != "299" {
 		t.Fatalf("Load gave %v, %q, %v and %v", seats, pending, err, loaded.values)
 	}
 	f.disks["b"] = f.disk("a").Crash()
@@ -223,7 +223,7 @@ func TestForgettingWithNoMajorityNeedsForce(t *testing.T) {
 			left := prepare(f)
 			a := f.get("a")
 			expectRefusal(t, a.Forget(within(t, briefly), "z", false), "")
-			if err := a.Forget(within(t, timeout), "typo", true); err == nil || errors.Is(err, council.ErrUnknown) {
+			if err := a.Forget(within(t, timeout), "typo", true); err == nil || errors.Is(err, raftlog.ErrUnknown) {
 				t.Fatalf("forgetting a stranger gave %v", err)
 			}
 			if err := a.Forget(within(t, timeout), "z", true); err != nil {

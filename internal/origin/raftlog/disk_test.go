@@ -1,4 +1,4 @@
-package council_test
+package raftlog_test
 
 import (
 	"errors"
@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"testing"
 
-	"swarmboot/internal/origin/council"
+	"swarmboot/internal/origin/raftlog"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
 )
@@ -43,7 +43,7 @@ func TestOneOrTwoReadOnBadDisksAndRefuseChanges(t *testing.T) {
 						f.get("a").set("tag=1")
 						for _, name := range names {
 							f.await("the commit is saved", func() bool {
-								_, pending, err := council.Load(f.disk(name), "/store", &words{})
+								_, pending, err := raftlog.Load(f.disk(name), "/store", &words{})
 								return err == nil && pending == nil
 							})
 						}
@@ -62,7 +62,7 @@ func TestOneOrTwoReadOnBadDisksAndRefuseChanges(t *testing.T) {
 					if fault == nil {
 						_, err := a.Propose(within(t, briefly), []byte("tag=2"))
 						expectRefusal(t, err, "")
-					} else if _, err := a.Propose(within(t, timeout), []byte("tag=2")); !errors.Is(err, council.ErrNoMajority) {
+					} else if _, err := a.Propose(within(t, timeout), []byte("tag=2")); !errors.Is(err, raftlog.ErrNoMajority) {
 						t.Fatal(err)
 					}
 					f.awaitProblem("a", "cannot save")

@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"swarmboot/internal/origin/council/member"
+	"swarmboot/internal/origin/raftlog/member"
 )
 
 // counters is a state machine in which a command, "word id", adds one to a word's version.

@@ -1,4 +1,4 @@
-// Package council keeps one log of commands among a farm's origins and witnesses, with go.etcd.io/raft/v3.
+// Package raftlog keeps one log of commands among a farm's origins and witnesses, with go.etcd.io/raft/v3.
 // It knows nothing of what the commands mean. Package member has the logic, and this one gives it a disk, a network and a clock.
 //
 // Raft trusts its disk, and ours may be old or empty. So every start is taken for a rollback, and a member is in one of two states.
@@ -28,4 +28,4 @@
 //   - A read is confirmed by a majority, except by one of at most two voters, without which nothing is committed.
 //   - A proposal goes to the leader only after a majority has saved something since it began. Until then it can be refused for certain.
 //   - A lone log is never copied to another member, so whoever holds it is its only voter. It gains seats on its disk before anyone sees them.
-package council
+package raftlog

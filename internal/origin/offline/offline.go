@@ -1,5 +1,5 @@
-// Package beside reads the catalogue in a store's folder, for the programs that use a store beside its origin, or without one.
-package beside
+// Package offline reads the catalogue in a store's folder, for the programs that use a store beside its origin, or without one.
+package offline
 
 import (
 	"cmp"
@@ -14,8 +14,8 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
-	"swarmboot/internal/origin/council"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/raftlog"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs"
 )
@@ -57,7 +57,7 @@ func (s saved) settle() {
 
 func (f Folder) read() (s saved, err error) {
 	s.Catalog = catalog.New(time.Now)
-	seats, pending, err := council.Load(f.FS, f.Dir, s.Catalog)
+	seats, pending, err := raftlog.Load(f.FS, f.Dir, s.Catalog)
 	if errors.Is(err, fs.ErrNotExist) {
 		s.addrs, err = f.found(s.Catalog)
 		s.members = len(s.addrs)
@@ -104,7 +104,7 @@ func (f Folder) readToBind() (saved, error) {
 	}
 	s.settle()
 	if s.hasLog {
-		taken, err := council.RestoredIn(f.FS, f.Dir, s.Catalog)
+		taken, err := raftlog.RestoredIn(f.FS, f.Dir, s.Catalog)
 		if err := cmp.Or(err, catalog.CheckRestored(taken)); err != nil {
 			return s, err
 		}

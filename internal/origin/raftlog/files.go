@@ -1,4 +1,4 @@
-package council
+package raftlog
 
 import (
 	"cmp"
@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 
-	"swarmboot/internal/origin/council/member"
+	"swarmboot/internal/origin/raftlog/member"
 	"swarmboot/internal/platform/statefile"
 	"swarmboot/internal/platform/vfs"
 )

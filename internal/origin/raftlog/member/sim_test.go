@@ -15,7 +15,7 @@ import (
 	"strings"
 	"time"
 
-	"swarmboot/internal/origin/council/member"
+	"swarmboot/internal/origin/raftlog/member"
 )
 
 var trace = flag.Bool("trace", false, "print what happens in the simulation")
@@ -386,7 +386,7 @@ func (f *farm) isolate(m *machine, d time.Duration) {
 	}
 }
 
-// read is Council.Read. Like propose, it does not call done if the process ends first.
+// read is Log.Read. Like propose, it does not call done if the process ends first.
 func (m *machine) read(touches func([]byte) bool, limit time.Duration, done func(ok bool)) {
 	p, read, deadline := m.process, member.NewRead(touches), m.now+limit
 	poll := func() bool {

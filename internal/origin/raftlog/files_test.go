@@ -1,4 +1,4 @@
-package council
+package raftlog
 
 import (
 	"errors"
@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"testing"
 
-	"swarmboot/internal/origin/council/member"
+	"swarmboot/internal/origin/raftlog/member"
 	"swarmboot/internal/platform/vfs/crashfs"
 )
 

@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"swarmboot/internal/origin/council/member"
+	"swarmboot/internal/origin/raftlog/member"
 	"swarmboot/test/slow"
 )
 
@@ -191,7 +191,7 @@ func (s *storm) forget(load workload) {
 		s.runFor(s.upTo(time.Second) + 2*ms)
 	}
 	s.say("%s forgets %s, with force: %v", asked.name, gone.name, force)
-	for range 5 { // This is Council.Forget.
+	for range 5 { // This is Log.Forget.
 		if force {
 			asked.in(asked.process, func() { _ = asked.Force(addr) })
 		}

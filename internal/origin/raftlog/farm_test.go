@@ -1,4 +1,4 @@
-package council_test
+package raftlog_test
 
 import (
 	"context"
@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"swarmboot/internal/origin/council"
+	"swarmboot/internal/origin/raftlog"
 	"swarmboot/internal/platform/vfs/crashfs"
 )
 
@@ -95,7 +95,7 @@ type farm struct {
 }
 
 type origin struct {
-	*council.Council
+	*raftlog.Log
 	*words
 	t testing.TB
 }
@@ -119,14 +119,14 @@ func (f *farm) disk(name string) *crashfs.FS {
 func (f *farm) start(name string, peers ...string) *origin {
 	f.t.Helper()
 	log := slog.New(slog.DiscardHandler)
-	if os.Getenv("COUNCIL_LOG") != "" {
+	if os.Getenv("RAFT_LOG") != "" {
 		log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelDebug})).With("self", name)
 	}
 	o := &origin{words: &words{}, t: f.t}
 	var err error
-	o.Council, err = council.Open(council.Config{
+	o.Log, err = raftlog.Open(raftlog.Config{
 		Peers: peers, FS: f.disk(name), Dir: "/store", Machine: o.words, Found: foundWords, Log: log,
-		NewMachine: func() council.Machine { return &words{} },
+		NewMachine: func() raftlog.Machine { return &words{} },
 		Seed: func() []byte {
 			if f.seeds[name] == "" {
 				return nil
@@ -210,7 +210,7 @@ func (f *farm) awaitVoters(names ...string) {
 	f.await("the voters are "+strings.Join(names, ", "), func() bool {
 		return !slices.ContainsFunc(names, func(name string) bool {
 			status := f.get(name).Status()
-			voters := slices.DeleteFunc(status.Seats, func(seat council.Seat) bool { return !seat.Voter })
+			voters := slices.DeleteFunc(status.Seats, func(seat raftlog.Seat) bool { return !seat.Voter })
 			return !status.Awake || len(voters) != len(names)
 		})
 	})
@@ -263,7 +263,7 @@ func (o *origin) expect(command string) {
 
 func expectRefusal(t *testing.T, err error, text string) {
 	t.Helper()
-	if !errors.Is(err, council.ErrNoMajority) || errors.Is(err, council.ErrUnknown) || !strings.Contains(err.Error(), text) {
+	if !errors.Is(err, raftlog.ErrNoMajority) || errors.Is(err, raftlog.ErrUnknown) || !strings.Contains(err.Error(), text) {
 		t.Fatalf("want no majority because of %q, and got %v", text, err)
 	}
 }

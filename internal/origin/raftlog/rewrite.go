@@ -1,4 +1,4 @@
-package council
+package raftlog
 
 import (
 	"cmp"
@@ -9,7 +9,7 @@ import (
 )
 
 // Rewrite returns once both files have been written anew, in case they have been damaged or deleted under the running member.
-func (c *Council) Rewrite(ctx context.Context) error {
+func (c *Log) Rewrite(ctx context.Context) error {
 	c.spare.anew.Store(true)
 	c.files.anew.Store(true)
 	if _, err := c.Propose(ctx, []byte("{}")); err != nil { // every member saves an entry

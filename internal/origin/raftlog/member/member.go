@@ -1,5 +1,5 @@
-// Package member is one member of a council, as a state machine that does no I/O and reads no clock.
-// Package council, which gives it a disk, a network and time, explains its states and invariants.
+// Package member is one member of the farm's log, as a state machine that does no I/O and reads no clock.
+// Package raftlog, which gives it a disk, a network and time, explains its states and invariants.
 package member
 
 import (
@@ -15,7 +15,7 @@ const (
 	raftTick   = 50 * time.Millisecond
 )
 
-// Config describes a member. See council.Config for the fields that both have.
+// Config describes a member. See raftlog.Config for the fields that both have.
 type Config struct {
 	Peers      []string
 	Machine    Machine
