@@ -8,7 +8,7 @@ import (
 
 // version is the newest release in CHANGELOG.md. packaging/release replaces it through the linker.
 // `go version -m` tells the commit from which a program was built.
-var version = "0.6.0"
+var version = "0.7.0"
 
 func versionLine() string {
 	return fmt.Sprintf("swarmboot %s (%s, %s)", version, runtime.Version(), runtime.GOARCH)
