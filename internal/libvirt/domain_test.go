@@ -1,4 +1,4 @@
-package hypervisor
+package libvirt
 
 import (
 	"strings"

@@ -1,4 +1,4 @@
-package cli
+package libvirt
 
 import (
 	"strings"
@@ -11,7 +11,7 @@ import (
 func TestEachDomainHasAVMNameOfItsOwn(t *testing.T) {
 	long, seen := strings.Repeat("x", 200), map[string]bool{}
 	for _, domain := range []string{"web", "Debian 12", "Debian+12", "Debian_12", "bücher", long + "1", long + "2"} {
-		vm := (&libvirtHookCommand{Domain: domain}).vm()
+		vm := VMName(domain)
 		must.Pass(t, records.CheckName(vm))
 		if seen[vm] {
 			t.Errorf("two domains are called %s", vm)
