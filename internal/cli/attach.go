@@ -11,6 +11,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"swarmboot/internal/cli/config"
+	"swarmboot/internal/diskfile"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/retry"
 )
@@ -199,7 +200,7 @@ func qualified(word, disk string) string {
 }
 
 // forms returns the ways to name each of a VM's disks, by the value of --format, qualified.
-func forms(disk nodeapi.Disk, file diskPath) map[string]string {
+func forms(disk nodeapi.Disk, file diskfile.Path) map[string]string {
 	all, exports := map[string]string{}, disk.Exports()
 	for i, d := range disk.All() {
 		export := exports[i]
@@ -209,14 +210,14 @@ func forms(disk nodeapi.Disk, file diskPath) map[string]string {
 			all[qualified(format, d.Name)] = form
 		}
 		if file != "" {
-			all[qualified("file", d.Name)] = file.of(d.Name)
+			all[qualified("file", d.Name)] = file.Of(d.Name)
 		}
 	}
 	return all
 }
 
 // printForms prints one form of each of a VM's disks, in the guest's order.
-func printForms(w io.Writer, disk nodeapi.Disk, file diskPath, format string) {
+func printForms(w io.Writer, disk nodeapi.Disk, file diskfile.Path, format string) {
 	form := forms(disk, file)
 	for _, d := range disk.All() {
 		fmt.Fprintln(w, form[qualified(format, d.Name)])
@@ -258,7 +259,7 @@ func (c *attachCommand) Run(e *env, line *kong.Context) error {
 	formatWins := config.Typed(line, "format") && !config.Typed(line, "json")
 	e.json = c.Format == "json" || e.json && !formatWins
 	if socket != "" {
-		disk, err = socket.link(e.ctx, disk, c.Format == "vhost-user")
+		disk, err = socket.Link(e.ctx, disk, c.Format == "vhost-user")
 	} else if file != "" {
 		c.Format = "file"
 		_, err = c.serveFiles(e.ctx, file, disk)

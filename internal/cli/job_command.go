@@ -13,6 +13,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/diskfile"
 	"swarmboot/internal/node/hypervisor"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/lazy"
@@ -99,7 +100,7 @@ func (c jobCommand) wantsFile() (wanted bool) {
 var loneFileOption = lazy.Regexp(`^[-.\w]+=\{file(:[-.\w]+)?\}$`)
 
 // checkFileOption refuses a comma where it cannot be written safely: QEMU needs it doubled in file={file}, and dd would then make another file for of={file}.
-func (c jobCommand) checkFileOption(file diskPath) error {
+func (c jobCommand) checkFileOption(file diskfile.Path) error {
 	for _, argument := range c[:c.ownLength()] {
 		if strings.Contains(string(file), ",") && loneFileOption().MatchString(string(argument)) {
 			return wrongValue{fmt.Errorf("programs differ in how they read a comma in %s, and the file's path %s has one: give --file a path with none", argument, file)}
@@ -174,7 +175,7 @@ func expand(argument string, form func(format, disk string) string) string {
 }
 
 // withDisk gives the job its disk, in its arguments and in its environment.
-func (c jobCommand) withDisk(e *env, disk nodeapi.Disk, file diskPath) *exec.Cmd {
+func (c jobCommand) withDisk(e *env, disk nodeapi.Disk, file diskfile.Path) *exec.Cmd {
 	form, own := forms(disk, file), c.ownLength()
 	arguments := make([]string, len(c))
 	for i, argument := range c {

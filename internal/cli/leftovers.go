@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"swarmboot/internal/diskfile"
 	"swarmboot/internal/node/clients"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/process"
@@ -43,7 +44,7 @@ func errLeftovers(left []leftover) error {
 type diskUsers struct {
 	node   nodeapi.Client
 	disk   nodeapi.Disk // as last seen
-	file   diskPath
+	file   diskfile.Path
 	fresh  bool      // the node has answered the last look
 	active time.Time // when a client last read or wrote between two looks
 }
@@ -115,14 +116,14 @@ func (u *diskUsers) startedElsewhere() []process.ID {
 	own := process.Of(os.Getpid())
 	return slices.DeleteFunc(process.Younger(), func(id process.ID) bool {
 		// A wrapper of this command may be of the same tick, and has the value of --file among its arguments.
-		return !u.isNamedBy(id) || id.Start == own.Start && u.file.isAmong(id.Arguments(), u.disk)
+		return !u.isNamedBy(id) || id.Start == own.Start && u.file.IsAmong(id.Arguments(), u.disk)
 	})
 }
 
 // isNamedBy leaves out a file's server, which has the disk among its arguments whether or not anyone wants the file.
 func (u *diskUsers) isNamedBy(id process.ID) bool {
 	arguments := id.Arguments()
-	return u.file.isAmong(arguments, u.disk) || namesDisk(strings.Join(arguments, " "), u.disk) && !isFileServer(id)
+	return u.file.IsAmong(arguments, u.disk) || namesDisk(strings.Join(arguments, " "), u.disk) && !diskfile.IsServer(id)
 }
 
 // used reports whether the node is known to have served a guest from the disk.
@@ -156,9 +157,9 @@ func (u *diskUsers) isJobs(c clients.Client, descendants []process.ID) bool {
 		return u.fresh && (slices.Contains(u.disk.Guests, c.PID) || anyLives())
 	case id.Dying():
 		return false
-	case isFileServer(id): // it stands for whoever has the file open, so its own age and parent say nothing
+	case diskfile.IsServer(id): // it stands for whoever has the file open, so its own age and parent say nothing
 		// The node may not have seen it hang up yet, so the job's own is taken at its word.
-		return c.MayWrite() && (u.fresh && !isOwnFileServer(id) || cmp.Or(u.file, diskPath(u.disk.File)).isOpen(u.disk)) || anyLives()
+		return c.MayWrite() && (u.fresh && !diskfile.IsOwnServer(id) || cmp.Or(u.file, diskfile.Path(u.disk.File)).IsOpen(u.disk)) || anyLives()
 	default:
 		return slices.ContainsFunc(descendants, id.Is) || c.MayBeGuestOf(process.Of(os.Getpid()))
 	}

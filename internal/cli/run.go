@@ -15,6 +15,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"swarmboot/internal/diskfile"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/process"
 	"swarmboot/internal/platform/retry"
@@ -226,7 +227,7 @@ func (c *runCommand) end(e *env, disk nodeapi.Disk, outcome nodeapi.Outcome, com
 var errNoVerdict = errors.New("the command exited with 0, but only the node can tell whether it has left a guest outside its container")
 
 // runJob returns once the command and all that it started have ended. Any error but errNoVerdict means that it did not start.
-func (c *runCommand) runJob(e *env, disk nodeapi.Disk, file diskPath, trouble *troubleLog) (code int, left []leftover, err error) {
+func (c *runCommand) runJob(e *env, disk nodeapi.Disk, file diskfile.Path, trouble *troubleLog) (code int, left []leftover, err error) {
 	if err := c.checkDiskNames(disk.Names()); err != nil {
 		return 0, nil, err
 	}
@@ -237,7 +238,7 @@ func (c *runCommand) runJob(e *env, disk nodeapi.Disk, file diskPath, trouble *t
 		}
 		defer stopServing()
 		defer func() { // after the watch has ended
-			if lost := file.lostFile(disk); lost != "" {
+			if lost := file.LostFile(disk); lost != "" {
 				trouble.tell(nodeapi.Trouble{Kind: nodeapi.Lost, Message: "the file " + lost + " was unmounted, or its server ended, while the job ran"})
 			}
 		}()

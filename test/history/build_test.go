@@ -66,9 +66,9 @@ var (
 		{"internal/cli/commit.go", "import (", `import ("swarmboot/internal/image/piece"`},
 		{"internal/node/slots/slots.go", "Start(slot)", `Start(map[bool]int{false: slot, true: min(slot, 1)}[piece.Plant == "share-slot"])`},
 		{"internal/node/slots/slots.go", "import (", `import ("swarmboot/internal/image/piece"`},
-		{"internal/node/diskpath/relay.go", "case header.Opcode == opFsync:",
+		{"internal/diskfile/relay.go", "case header.Opcode == opFsync:",
 			`case header.Opcode == opFsync: if piece.Plant == "skip-fsync" { r.passed[header.Unique] = request; r.answer(header.Unique, nil, 0); return true }`},
-		{"internal/node/diskpath/relay.go", "import (", `import ("swarmboot/internal/image/piece"`},
+		{"internal/diskfile/relay.go", "import (", `import ("swarmboot/internal/image/piece"`},
 		{"internal/cli/file_server.go", `"PATH=" +`, `"PLANT=" + os.Getenv("PLANT"), "PATH=" +`},
 		// These are faults, and no bugs: a folder has its original's inodes, and a commit gives up just before it binds its name.
 		{"internal/node/identity.go", "syscall.Stat(folder,", "syscall.Stat(piece.PlantedOriginal(folder, n.path()),"},

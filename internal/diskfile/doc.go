@@ -1,4 +1,4 @@
-// Package diskpath puts a VM's disk at a path of the user's choice: as a link to its socket, or as an ordinary file.
+// Package diskfile puts a VM's disk at a path of the user's choice: as a link to its socket, or as an ordinary file.
 // It runs in commands, with their user's rights, and never in the node. See journal/disk-at-a-path.md.
 //
 // # Paths
@@ -28,4 +28,4 @@
 // Both processes stay in the cgroup of the command that started them. The node counts the server as one writer of each disk, and the
 // server lets one process at a time write through it. A killed program's requests fail at once, and none overtakes its last write.
 // Punching a hole in a file frees space.
-package diskpath
+package diskfile

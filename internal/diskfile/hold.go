@@ -1,4 +1,4 @@
-package diskpath
+package diskfile
 
 import (
 	"context"

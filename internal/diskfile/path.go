@@ -1,4 +1,4 @@
-package diskpath
+package diskfile
 
 import (
 	"context"
@@ -183,9 +183,9 @@ func vacate(path string, own ...string) error {
 	return nil
 }
 
-// Link makes a resolved path lead to a socket, in place of any other of the same disk.
+// link makes a resolved path lead to a socket, in place of any other of the same disk.
 // The disk must be fenced first, since an earlier disk's hypervisor may still be dialling the path.
-func Link(ctx context.Context, path, socket string, others ...string) error {
+func link(ctx context.Context, path, socket string, others ...string) error {
 	return locked(ctx, path, func() error {
 		if target, _ := os.Readlink(path); target == socket {
 			return nil

@@ -1,4 +1,4 @@
-package cli
+package diskfile
 
 import (
 	"io"
@@ -9,15 +9,14 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"swarmboot/internal/node/diskpath"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/test/must"
 )
 
 func TestTheQuestionOfAGuestsAgeOutlastsTheGuestsPatience(t *testing.T) {
 	t.Chdir(t.TempDir()) // the full path may be too long for a socket
-	var server serveFilesCommand
-	server.Data, server.Files = ".", []diskpath.File{{DelaySeconds: 0}}
+	var server nodeClient
+	server.Data, server.Files = ".", []File{{DelaySeconds: 0}}
 	var asked atomic.Int32
 	node := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if strings.HasSuffix(r.URL.Path, "/too-old") && asked.Add(1) > 2 { // an empty reply counts as that of a node that is down
