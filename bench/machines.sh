@@ -8,12 +8,14 @@
 #   publish START FILE NAME [FLAG...] on the publisher: publishes at START, in Unix seconds, and prints each line's time
 #   boot START SPEC NAME [FLAG...]    on each host: its guests ask for NAME at START. The flags go to "lab host"
 #   streams START                     on each host: draws plain TLS streams from each origin for 5 s, which is the network's floor
-#   load START SECONDS                anywhere: prints each second's busy cores, and the MB that CARD (default: eth0) sent
+#   sample START SECONDS ROLE         anywhere: records what the machine does from START on. ROLE is host, origin or publisher
 #   stop                              anywhere: ends the daemons
 #
 # Then bring the RECORDS together, and run "lab report" on each START's folder. Its slowest boot is the whole wait.
+# bench/timeline shows where that time went.
 #
 #   BIN, LAB, FLOOR  the build to measure, the build that plays the guests, and bench/floor
+#   TIMELINE         bench/timeline
 #   WORK, RECORDS    folders for the daemons' data and for the results
 #   HOSTS            the numbers of the hosts that this machine plays, from 0. Racks have 20
 #   SWARMBOOT_KEY, SWARMBOOT_ORIGINS, SWARMBOOT_HOSTS, SWARMBOOT_SITE  as for the commands themselves
@@ -75,14 +77,8 @@ streams)
 	done
 	wait
 	;;
-load)
-	for second in $(seq 0 "$2"); do
-		sleep_until $(($1 + second))
-		head -1 /proc/stat
-		grep "^ *${CARD:-eth0}:" /proc/net/dev | tr : ' '
-	done | awk '/^cpu/ { busy = $2 + $3 + $4 + $7 + $8; next }
-		NR > 2 { printf "%d: %.1f cores, %.0f MB\n", NR / 2 - 1, (busy - was) / 100, ($10 - sent) / 1e6 }
-		{ was = busy; sent = $10 }'
+sample)
+	"$TIMELINE" -start "$1" -for "$2s" -role "$3" -hosts "${HOSTS:-}" -card "${CARD:-eth0}" -out "$RECORDS/$1/$(hostname).machine"
 	;;
 stop)
 	cat "$WORK"/*.pid | xargs kill

@@ -162,10 +162,17 @@ func (g *Guest) sawWrong() bool {
 func (g *Guest) timed(ctx context.Context, op trace.Op, buf *[]byte) flight {
 	issued := time.Now()
 	at, answered := g.perform(ctx, op, buf)
-	if op.Kind == trace.Read {
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		g.result.Reads.Add(at.Sub(issued))
+	waited := at.Sub(issued)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	switch op.Kind {
+	case trace.Write:
+		g.result.Writing += waited
+	case trace.Flush:
+		g.result.Flushing += waited
+	case trace.Read:
+		g.result.Reading += waited
+		g.result.Reads.Add(waited)
 		if answered {
 			g.result.BytesRead += int64(op.Length)
 		}

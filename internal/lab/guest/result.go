@@ -17,6 +17,10 @@ type Result struct {
 	Attach   time.Duration `json:"attach_ns"` // from Start to the first open connection
 	Think    time.Duration `json:"think_ns"`  // the boot on an infinitely fast disk
 	Lag      time.Duration `json:"lag_ns"`    // the part of Boot that is the stand-in's own lateness
+	// These add up the waits of the boot's requests. With one read in flight, they and the times above make up Boot.
+	Reading  time.Duration `json:"reading_ns"`
+	Writing  time.Duration `json:"writing_ns"`
+	Flushing time.Duration `json:"flushing_ns"`
 
 	// Reads counts reconnecting as waiting, and an unanswered read for as long as it waited.
 	Reads        latency.Histogram `json:"-"`
