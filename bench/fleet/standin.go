@@ -13,6 +13,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs"
@@ -80,19 +81,19 @@ func (s *skimmer) Read(p []byte) (int, error) {
 type standIn struct {
 	addr    string
 	started time.Time
-	client  *originapi.Client
+	client  *originclient.Client
 	ring    *keys.Ring
 	vanish  func()
-	booting atomic.Pointer[originapi.Image]
+	booting atomic.Pointer[originclient.Image]
 }
 
 func (f *farm) join(number int, silence time.Duration) *standIn {
 	quiet := slog.New(slog.DiscardHandler)
 	ring := must(f.ring.Trusting()) // Each has a copy, and so must learn of a revocation by itself.
-	s := &standIn{ring: ring, addr: fmt.Sprintf("127.251.%d.%d:7401", number/250, 1+number%250), started: time.Now(), client: must(originapi.NewClient(origins, ring, keys.Node))}
+	s := &standIn{ring: ring, addr: fmt.Sprintf("127.251.%d.%d:7401", number/250, 1+number%250), started: time.Now(), client: must(originclient.NewClient(origins, ring, keys.Node))}
 	config := catalog.LedgerConfig{FS: vfs.OS, Path: fmt.Sprint(f.ledgers, "/", number), Addr: s.addr, Log: quiet, VMs: s.digests, Ephemeral: silence}
 	s.client.SpeakFor(catalog.OpenLedger(config))
-	follower := originapi.Follower{Self: grid.Member{Addr: s.addr, Rack: fmt.Sprint("rack", number/20)}, Log: quiet, Report: s.report, StandIn: &f.crowd}
+	follower := originclient.Follower{Self: grid.Member{Addr: s.addr, Rack: fmt.Sprint("rack", number/20)}, Log: quiet, Report: s.report, StandIn: &f.crowd}
 	follower.OnAsk = func(context.Context, originapi.Ask) originapi.Reply { return originapi.Reply{Hot: &originapi.HotSet{}} }
 	follower.OnRevocation = s.client.ReportNow
 	if number == 0 {

@@ -27,7 +27,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/publish"
 	"swarmboot/internal/origin/catalog"
-	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs"
@@ -77,7 +77,7 @@ func run() (err error) {
 	if err := errors.Join(f.ring.Save(f.path("key")), f.start(0), f.start(1), f.start(2)); err != nil {
 		return err
 	}
-	operator, err := originapi.NewClient(members[:2], f.ring, keys.Publisher)
+	operator, err := originclient.NewClient(members[:2], f.ring, keys.Publisher)
 	if err != nil {
 		return err
 	}
@@ -126,7 +126,7 @@ func persist(ctx context.Context, call func() error) error {
 	return err
 }
 
-func move(ctx context.Context, operator *originapi.Client, image int64) error {
+func move(ctx context.Context, operator *originclient.Client, image int64) error {
 	return persist(ctx, func() error {
 		_, err := operator.Tag(ctx, catalog.Tagging{Tag: "latest", Image: catalog.Ref{Name: fmt.Sprint(image)}}, 0)
 		return err
@@ -134,7 +134,7 @@ func move(ctx context.Context, operator *originapi.Client, image int64) error {
 }
 
 // prepare publishes the images, and restarts the leader until an origin leads, which is the harder case. It returns that member.
-func (f *farm) prepare(ctx context.Context, operator *originapi.Client) (int, error) {
+func (f *farm) prepare(ctx context.Context, operator *originclient.Client) (int, error) {
 	for i := range images {
 		err := persist(ctx, func() error {
 			_, err := publish.Run(ctx, publish.Config{Name: fmt.Sprint(i), Stream: bytes.NewReader(bytes.Repeat([]byte{byte(i + 1)}, 4096)),
@@ -168,11 +168,11 @@ func (f *farm) prepare(ctx context.Context, operator *originapi.Client) (int, er
 }
 
 // join checks the hosts in, and returns once each has the whole roster.
-func (f *farm) join(ctx context.Context) (clients []*originapi.Client, _ error) {
+func (f *farm) join(ctx context.Context) (clients []*originclient.Client, _ error) {
 	quiet := slog.New(slog.DiscardHandler)
 	var joining sync.WaitGroup
 	for i := range *hosts {
-		client, err := originapi.NewClient(members[:2], f.ring, keys.Node)
+		client, err := originclient.NewClient(members[:2], f.ring, keys.Node)
 		if err != nil {
 			return nil, err
 		}
@@ -181,7 +181,7 @@ func (f *farm) join(ctx context.Context) (clients []*originapi.Client, _ error) 
 		joining.Add(1)
 		joined := sync.OnceFunc(joining.Done)
 		context.AfterFunc(ctx, joined)
-		go client.Follow(ctx, originapi.Follower{Self: grid.Member{Addr: addr}, Log: quiet, OnRoster: func(roster []grid.Member) {
+		go client.Follow(ctx, originclient.Follower{Self: grid.Member{Addr: addr}, Log: quiet, OnRoster: func(roster []grid.Member) {
 			if len(roster) == *hosts {
 				joined()
 			}
@@ -193,7 +193,7 @@ func (f *farm) join(ctx context.Context) (clients []*originapi.Client, _ error) 
 	return clients, ctx.Err()
 }
 
-func (f *farm) storm(ctx context.Context, operator *originapi.Client, clients []*originapi.Client, victim int) error {
+func (f *farm) storm(ctx context.Context, operator *originclient.Client, clients []*originclient.Client, victim int) error {
 	moving, stopMoving := context.WithCancel(ctx)
 	var mover, lookups sync.WaitGroup
 	var slowestMove time.Duration
@@ -215,7 +215,7 @@ func (f *farm) storm(ctx context.Context, operator *originapi.Client, clients []
 		time.Sleep(time.Until(due))
 		lookups.Go(func() {
 			least := f.moved.Load()
-			var image originapi.Image
+			var image originclient.Image
 			err := persist(ctx, func() (err error) {
 				image, err = clients[i%len(clients)].Resolve(ctx, catalog.Ref{Name: "latest"})
 				return err

@@ -18,6 +18,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/swarm/direct"
 )
@@ -75,7 +76,7 @@ func (c *exportCommand) Run(e *env) error {
 	if err != nil {
 		return err
 	}
-	client, err := originapi.NewClient(c.Farm.Origins, ring, role)
+	client, err := originclient.NewClient(c.Farm.Origins, ring, role)
 	if err != nil {
 		return err
 	}
@@ -140,7 +141,7 @@ func (s afterUpload) Get(ctx context.Context, ref piece.Ref, need piece.Need) ([
 }
 
 // awaitSafe returns once an image is safe, or has been removed.
-func awaitSafe(e *env, client *originapi.Client, name string) error {
+func awaitSafe(e *env, client *originclient.Client, name string) error {
 	const timeout, period = 5 * time.Minute, time.Second
 	pending := func(l originapi.Listing) bool { return l.Name == name && l.Stage == catalog.Bootable && !l.Removed }
 	for waited := time.Duration(0); ; waited += period {

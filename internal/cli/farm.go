@@ -6,6 +6,7 @@ import (
 
 	"swarmboot/internal/origin/dashboard"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 )
 
@@ -21,7 +22,7 @@ func (f farmFlags) watch(e *env, query originapi.WatchQuery) (dashboard.Farm, er
 		return dashboard.Farm{}, err
 	}
 	defer client.Close()
-	views, silent := originapi.Watch[dashboard.View](e.ctx, client, query)
+	views, silent := originclient.Watch[dashboard.View](e.ctx, client, query)
 	if len(views) == 0 {
 		return dashboard.Farm{}, silent
 	} else if silent != nil {

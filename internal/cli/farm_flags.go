@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 
-	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 )
 
@@ -28,16 +28,16 @@ func (f farmFlags) key(as keys.Role) (*keys.Ring, keys.Role, error) {
 }
 
 // connect returns a client in the role that key chooses.
-func (f farmFlags) connect(as keys.Role) (*originapi.Client, error) {
+func (f farmFlags) connect(as keys.Role) (*originclient.Client, error) {
 	ring, role, err := f.key(as)
 	if err != nil {
 		return nil, err
 	}
-	return originapi.NewClient(f.Origins, ring, role)
+	return originclient.NewClient(f.Origins, ring, role)
 }
 
 // consult is connect for a command that only reads the farm. The client refuses an origin whose key another knows to be revoked.
-func (f farmFlags) consult(ctx context.Context) (*originapi.Client, error) {
+func (f farmFlags) consult(ctx context.Context) (*originclient.Client, error) {
 	client, err := f.connect("")
 	if err == nil {
 		client.LearnRevocations(ctx)

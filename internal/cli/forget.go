@@ -10,6 +10,7 @@ import (
 	"swarmboot/internal/cli/config"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 )
 
@@ -62,7 +63,7 @@ func (c *forgetCommand) Run(e *env) error {
 	})
 }
 
-func acceptLoss(e *env, client *originapi.Client) (err error) {
+func acceptLoss(e *env, client *originclient.Client) (err error) {
 	var accepted struct {
 		Backup time.Time `json:"backup_taken,omitzero"`
 	}
@@ -82,7 +83,7 @@ func acceptLoss(e *env, client *originapi.Client) (err error) {
 	})
 }
 
-func (c *forgetCommand) forgetMissing(e *env, client *originapi.Client) error {
+func (c *forgetCommand) forgetMissing(e *env, client *originclient.Client) error {
 	missing, err := client.ForgetMissing(e.ctx, time.Duration(c.MissingFor), c.Force)
 	if err != nil {
 		return err

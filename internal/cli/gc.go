@@ -16,6 +16,7 @@ import (
 	"swarmboot/internal/cli/config"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 )
 
@@ -44,7 +45,7 @@ func (c *gcCommand) Validate(line *kong.Context) error {
 }
 
 func (c *gcCommand) Run(e *env) error {
-	retention := originapi.Retention{DryRun: c.DryRun, OlderThan: time.Duration(c.OlderThan), KeepTagged: &c.KeepTagged, Grace: &c.Grace}
+	retention := originclient.Retention{DryRun: c.DryRun, OlderThan: time.Duration(c.OlderThan), KeepTagged: &c.KeepTagged, Grace: &c.Grace}
 	if c.Prefix != nil {
 		retention.Prefix = *c.Prefix
 	}

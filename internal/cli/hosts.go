@@ -7,6 +7,7 @@ import (
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/dashboard"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 )
 
 type hostsCommand struct {
@@ -27,7 +28,7 @@ func (c *hostsCommand) Run(e *env) error {
 		return err
 	}
 	defer client.Close()
-	lists, err := originapi.ListHosts[dashboard.Fleet](e.ctx, client, originapi.HostsQuery{Image: c.Image})
+	lists, err := originclient.ListHosts[dashboard.Fleet](e.ctx, client, originapi.HostsQuery{Image: c.Image})
 	if err != nil {
 		return err
 	} else if len(lists) < len(client.Origins()) {

@@ -16,6 +16,7 @@ import (
 
 	"swarmboot/internal/cli/config"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -47,7 +48,7 @@ func (c *imagesCommand) Run(e *env) error {
 	if c.Check {
 		return c.check(e)
 	}
-	return showOverview(e, c.Farm, func(_ *originapi.Client, all originapi.Overview) error {
+	return showOverview(e, c.Farm, func(_ *originclient.Client, all originapi.Overview) error {
 		all.Images = slices.DeleteFunc(all.Images, func(l originapi.Listing) bool {
 			return !strings.HasPrefix(l.Name, c.Prefix) || !hasLabels(l.Record, c.Label)
 		})
@@ -96,7 +97,7 @@ func printImages(e *env, all originapi.Overview) error {
 }
 
 // showOverview shows what the origins that answer know, and fails if any does not.
-func showOverview(e *env, flags farmFlags, show func(*originapi.Client, originapi.Overview) error) error {
+func showOverview(e *env, flags farmFlags, show func(*originclient.Client, originapi.Overview) error) error {
 	client, err := flags.consult(e.ctx)
 	if err != nil {
 		return err

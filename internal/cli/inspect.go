@@ -13,6 +13,7 @@ import (
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -34,7 +35,7 @@ func (c *inspectCommand) Run(e *env) error {
 	if err != nil {
 		return wrongValue{err}
 	}
-	return showOverview(e, c.Farm, func(client *originapi.Client, all originapi.Overview) error {
+	return showOverview(e, c.Farm, func(client *originclient.Client, all originapi.Overview) error {
 		live := slices.DeleteFunc(all.Images, func(l originapi.Listing) bool { return l.Removed })
 		name := cmp.Or(all.Tags[ref.Name].Image(), ref.Name)
 		i := slices.IndexFunc(live, func(l originapi.Listing) bool { return l.Name == name })

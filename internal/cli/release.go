@@ -19,6 +19,7 @@ import (
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/offline"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs"
@@ -78,12 +79,12 @@ func (c *releaseFlags) Validate(line *kong.Context) error {
 type released struct {
 	store.Record
 	publish.Progress
-	Sent    *int64             `json:"sent,omitempty"`
-	Copies  int                `json:"copies,omitempty"`
-	Origins int                `json:"origins,omitempty"`
-	Tag     string             `json:"tag,omitempty"`  // the first of Tags
-	Tags    []string           `json:"tags,omitempty"` // those given that point at it now
-	Warming *originapi.Warming `json:"warming,omitempty"`
+	Sent    *int64                `json:"sent,omitempty"`
+	Copies  int                   `json:"copies,omitempty"`
+	Origins int                   `json:"origins,omitempty"`
+	Tag     string                `json:"tag,omitempty"`  // the first of Tags
+	Tags    []string              `json:"tags,omitempty"` // those given that point at it now
+	Warming *originclient.Warming `json:"warming,omitempty"`
 	// Proposed means that the image is in the store, and that its origin has yet to put the name in the log.
 	Proposed bool `json:"proposed,omitempty"`
 
@@ -259,7 +260,7 @@ func (p printable) Finish(ctx context.Context, r store.Record) (store.Record, er
 }
 
 // connect refuses at once what the origins would refuse a contributor's key only after the upload.
-func (c *releaseFlags) connect(needsPublisher bool) (*originapi.Client, error) {
+func (c *releaseFlags) connect(needsPublisher bool) (*originclient.Client, error) {
 	ring, err := keys.Load(c.Key)
 	if err != nil {
 		return nil, err
@@ -271,7 +272,7 @@ func (c *releaseFlags) connect(needsPublisher bool) (*originapi.Client, error) {
 		}
 		role = keys.Contributor
 	}
-	client, err := originapi.NewClient(c.To, ring, role)
+	client, err := originclient.NewClient(c.To, ring, role)
 	if err == nil {
 		client.Expect(c.Origins)
 	}

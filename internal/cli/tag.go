@@ -13,6 +13,7 @@ import (
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 )
@@ -139,7 +140,7 @@ type tagsCommand struct {
 }
 
 func (c *tagsCommand) Run(e *env) error {
-	return showOverview(e, c.Farm, func(_ *originapi.Client, all originapi.Overview) error {
+	return showOverview(e, c.Farm, func(_ *originclient.Client, all originapi.Overview) error {
 		maps.DeleteFunc(all.Tags, func(tag string, _ catalog.Tag) bool { return c.Tag != "" && tag != c.Tag })
 		if c.Tag != "" && len(all.Tags) == 0 {
 			return fmt.Errorf("tag %s: %w", c.Tag, originapi.ErrNotFound)

@@ -14,6 +14,7 @@ import (
 	"swarmboot/internal/node/hypervisor"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/test/must"
 )
@@ -124,7 +125,7 @@ func TestAClientHasWaitedForItsNodeOnlyIfItsArgumentsSaySo(t *testing.T) {
 
 func TestAWarmingThatFailsOnlyForAbsentHostsIsWorthRepeating(t *testing.T) {
 	for other, want := range map[string]bool{originapi.WarmCrowded: true, "its disk has failed": false} {
-		if err := judgeWarming(originapi.Warming{Failed: map[string]string{"a": originapi.WarmCrowded, "b": other}}); err == nil || retry.Worthwhile(err) != want {
+		if err := judgeWarming(originclient.Warming{Failed: map[string]string{"a": originapi.WarmCrowded, "b": other}}); err == nil || retry.Worthwhile(err) != want {
 			t.Errorf("beside %q, got %v", other, err)
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 )
@@ -71,9 +72,9 @@ func (c *warmCommand) warmFarm(e *env) error {
 }
 
 // orderWarming has every host warm an image, and says now and then whom it is waiting for.
-func orderWarming(e *env, client *originapi.Client, image store.Record, wait bool) (originapi.Warming, error) {
+func orderWarming(e *env, client *originclient.Client, image store.Record, wait bool) (originclient.Warming, error) {
 	progress := rate.Sometimes{Interval: 10 * time.Second}
-	return client.Warm(e.ctx, image, func(so originapi.Warming) bool {
+	return client.Warm(e.ctx, image, func(so originclient.Warming) bool {
 		if wait {
 			progress.Do(func() { e.log.Info("waiting", "warm", so.Warm, "pending", len(so.Pending), "for", someOf(so.Pending)) })
 		}
@@ -81,7 +82,7 @@ func orderWarming(e *env, client *originapi.Client, image store.Record, wait boo
 	})
 }
 
-func describeWarming(result originapi.Warming) string {
+func describeWarming(result originclient.Warming) string {
 	text := fmt.Sprintf("warming %s on %s", result.Image, english.Plural(result.Warm+len(result.Pending), "host", ""))
 	if result.Done {
 		text = fmt.Sprintf("%s is warm on %s", result.Image, english.Plural(result.Warm, "host", ""))
@@ -92,7 +93,7 @@ func describeWarming(result originapi.Warming) string {
 	return text
 }
 
-func judgeWarming(result originapi.Warming) error {
+func judgeWarming(result originclient.Warming) error {
 	if failed := slices.Sorted(maps.Keys(result.Failed)); len(failed) > 0 {
 		lasting := slices.IndexFunc(failed, func(host string) bool { return result.Failed[host] != originapi.WarmCrowded })
 		quoted := failed[max(lasting, 0)]
@@ -103,7 +104,7 @@ func judgeWarming(result originapi.Warming) error {
 		return err
 	} else if result.GaveUp {
 		return retry.Later(fmt.Errorf("warming got no further for %.0f minutes; it was waiting for %s",
-			originapi.WarmTimeout.Minutes(), cmp.Or(someOf(result.Pending), "hosts that keep coming and going")))
+			originclient.WarmTimeout.Minutes(), cmp.Or(someOf(result.Pending), "hosts that keep coming and going")))
 	} else if result.Done && result.Warm == 0 {
 		return retry.Later(errors.New("no host is up"))
 	}

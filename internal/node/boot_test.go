@@ -11,6 +11,7 @@ import (
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/test/must"
 )
@@ -138,7 +139,7 @@ func TestABootIsTimedAcrossARestart(t *testing.T) {
 
 // profiled returns the length of the one boot that the origin keeps of an image.
 func (f *testFarm) profiled(digest piece.Name) (pieces int) {
-	client := must.Get(originapi.NewClient([]string{f.addr}, f.keys, keys.Origin))
+	client := must.Get(originclient.NewClient([]string{f.addr}, f.keys, keys.Origin))
 	defer client.Close()
 	must.Do(client.Boots(f.Context(), digest, func(s profile.Summary) bool { pieces = s.Pieces; return false }, nil))
 	return pieces

@@ -12,6 +12,7 @@ import (
 	"swarmboot/internal/node/tasks"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/refcount"
 	"swarmboot/internal/platform/retry"
 )
@@ -38,19 +39,19 @@ type watch struct {
 	stop   context.CancelFunc
 }
 
-func (d *diskImages) Resolve(ctx context.Context, ref catalog.Ref, a nodeapi.Attach) (originapi.Image, error) {
+func (d *diskImages) Resolve(ctx context.Context, ref catalog.Ref, a nodeapi.Attach) (originclient.Image, error) {
 	image, err := d.resolver.resolveToAttach(ctx, ref, a)
 	if err != nil {
 		return image, err
 	} else if err := d.hold(ctx, image); err != nil {
 		d.Release(image)
-		return originapi.Image{}, err
+		return originclient.Image{}, err
 	}
 	return image, nil
 }
 
 // hold keeps an image from gc until a standalone node stops. A host's statements do that for its images.
-func (d *diskImages) hold(ctx context.Context, image originapi.Image) error {
+func (d *diskImages) hold(ctx context.Context, image originclient.Image) error {
 	if !d.standalone {
 		return nil
 	}
@@ -64,7 +65,7 @@ func (d *diskImages) hold(ctx context.Context, image originapi.Image) error {
 	return err
 }
 
-func (d *diskImages) Release(image originapi.Image) { d.resolver.origins.Release(image) }
+func (d *diskImages) Release(image originclient.Image) { d.resolver.origins.Release(image) }
 
 func (d *diskImages) Plan(digest piece.Name) piece.Ref { return d.resolver.plan(digest) }
 

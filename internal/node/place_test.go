@@ -16,6 +16,7 @@ import (
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs"
@@ -65,7 +66,7 @@ func TestWarmingPlacesTheShareOfAHostThatIsAway(t *testing.T) {
 	eventually(t, "one is down", func() bool { return stays.status().Members == 2 })
 	share := func() grid.Share { share, _, _ := stays.node.placer.Share(f.record.Digest); return share }
 	own := share()
-	if result := must.Get(f.operator().Warm(t.Context(), f.record, func(originapi.Warming) bool { return true })); result.Warm != 1 {
+	if result := must.Get(f.operator().Warm(t.Context(), f.record, func(originclient.Warming) bool { return true })); result.Warm != 1 {
 		t.Fatalf("got %+v", result)
 	}
 	for key := range uint64(1000) {
@@ -347,7 +348,7 @@ func TestAHostFetchesChangesDuringAPublishAndIsUnharmedIfThatIsAbandoned(t *test
 	const changed = 300 << 10
 	next := bytes.Clone(f.image)
 	copy(next[1<<20:], randomImage(2)[:changed])
-	client := must.Get(originapi.NewClient([]string{f.addr}, f.keys, keys.Publisher))
+	client := must.Get(originclient.NewClient([]string{f.addr}, f.keys, keys.Publisher))
 	defer client.Close()
 	abandoned := errors.New("the publisher gave up")
 	_, err := publish.Run(t.Context(), publish.Config{Stream: bytes.NewReader(next), Name: "rc2", To: func(ctx context.Context) (publish.Destination, error) {
@@ -370,7 +371,7 @@ func TestHostsThatHaveBootedNothingFetchOneCopyOfAnUploadBetweenThem(t *testing.
 	f := newFarm(t)
 	hosts := f.racks()
 	image := randomImage(2)
-	client := must.Get(originapi.NewClient([]string{f.addr}, f.keys, keys.Publisher))
+	client := must.Get(originclient.NewClient([]string{f.addr}, f.keys, keys.Publisher))
 	defer client.Close()
 	must.Get(publish.Run(t.Context(), publish.Config{Stream: bytes.NewReader(image), Name: "new", To: func(ctx context.Context) (publish.Destination, error) {
 		return upload.Start(ctx, client, upload.Options{Audience: originapi.Followers})

@@ -8,20 +8,20 @@ import (
 	"time"
 
 	"swarmboot/internal/node/nodeapi"
-	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/test/must"
 )
 
-func (f *testFarm) operator() *originapi.Client {
-	client := must.Get(originapi.NewClient([]string{f.addr}, f.keys, keys.Publisher))
+func (f *testFarm) operator() *originclient.Client {
+	client := must.Get(originclient.NewClient([]string{f.addr}, f.keys, keys.Publisher))
 	f.Cleanup(client.Close)
 	return client
 }
 
 // collect gives the trash no grace, so only the hosts' claims keep an image.
 func (f *testFarm) collect() (freed []string) {
-	return must.Get(f.operator().Collect(f.Context(), originapi.Retention{Grace: new(time.Duration(0))})).Origins[f.addr].Images
+	return must.Get(f.operator().Collect(f.Context(), originclient.Retention{Grace: new(time.Duration(0))})).Origins[f.addr].Images
 }
 
 // remembering returns a host that knows "rc" and has no VM.
@@ -43,7 +43,7 @@ func TestARemovedNameComesBackNeitherFromMemoryNorFromAnOldDisk(t *testing.T) {
 	f.startOrigin()
 	h := f.remembering()
 	must.Get(f.operator().Remove(t.Context(), []string{"rc"}))
-	if held := must.Get(f.operator().Collect(t.Context(), originapi.Retention{})).Trash; len(held) != 1 {
+	if held := must.Get(f.operator().Collect(t.Context(), originclient.Retention{})).Trash; len(held) != 1 {
 		t.Fatalf("the origin has started since the image was published, and the trash holds %v", held)
 	}
 	if freed := f.collect(); !slices.Equal(freed, []string{"rc"}) {

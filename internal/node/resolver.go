@@ -14,6 +14,7 @@ import (
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -29,7 +30,7 @@ const (
 
 // resolver turns names into images, and remembers what this host has done with them.
 type resolver struct {
-	origins *originapi.Client
+	origins *originclient.Client
 	ledger  *catalog.Ledger
 	log     *slog.Logger
 	timeout time.Duration               // the wait for an image that is not known
@@ -42,11 +43,11 @@ func pinned(record store.Record) catalog.Ref {
 }
 
 type knownImage struct {
-	Image  originapi.Image `json:"image"`
-	Booted time.Time       `json:"booted,omitzero"`  // the first attach
-	Placed bool            `json:"placed,omitempty"` // a warming has had it placed
-	Even   bool            `json:"even,omitempty"`   // by a deal that ignores speeds
-	Warmed bool            `json:"warmed,omitempty"` // a warming has fetched its hot set
+	Image  originclient.Image `json:"image"`
+	Booted time.Time          `json:"booted,omitzero"`  // the first attach
+	Placed bool               `json:"placed,omitempty"` // a warming has had it placed
+	Even   bool               `json:"even,omitempty"`   // by a deal that ignores speeds
+	Warmed bool               `json:"warmed,omitempty"` // a warming has fetched its hot set
 }
 
 // A fallback says what may stand in for an origin's answer. Each includes those before it.
@@ -72,17 +73,17 @@ func fallbackOf(a nodeapi.Attach) fallback {
 
 // resolve asks the origins. A name is bound for good, so while they are away an earlier answer will do.
 // The origins spare the image from gc until the caller passes it to the client's Release.
-func (r *resolver) resolve(ctx context.Context, ref catalog.Ref) (originapi.Image, error) {
+func (r *resolver) resolve(ctx context.Context, ref catalog.Ref) (originclient.Image, error) {
 	return r.ask(ctx, ref, r.origins.Resolve, usedName)
 }
 
 // resolveAfresh is resolve for a caller that needs the latest plan, which only an origin has.
-func (r *resolver) resolveAfresh(ctx context.Context, ref catalog.Ref) (originapi.Image, error) {
+func (r *resolver) resolveAfresh(ctx context.Context, ref catalog.Ref) (originclient.Image, error) {
 	return r.ask(ctx, ref, r.origins.Resolve, noFallback)
 }
 
 // resolveToAttach is resolve with the fallback that an attach allows. A name that must be confirmed waits as a tag does, and so outlasts an election.
-func (r *resolver) resolveToAttach(ctx context.Context, ref catalog.Ref, a nodeapi.Attach) (originapi.Image, error) {
+func (r *resolver) resolveToAttach(ctx context.Context, ref catalog.Ref, a nodeapi.Attach) (originclient.Image, error) {
 	lookUp := r.origins.Resolve
 	if a.Confirmed {
 		lookUp = r.confirm
@@ -94,25 +95,25 @@ func (r *resolver) resolveToAttach(ctx context.Context, ref catalog.Ref, a nodea
 	return image, err
 }
 
-func (r *resolver) confirm(ctx context.Context, ref catalog.Ref) (originapi.Image, error) {
+func (r *resolver) confirm(ctx context.Context, ref catalog.Ref) (originclient.Image, error) {
 	image, err := r.origins.Resolve(ctx, ref)
 	if err != nil || !image.Unsure {
 		return image, err
 	}
 	r.origins.Release(image)
-	return originapi.Image{}, retry.Later(fmt.Errorf("no origin can confirm that image %s has not been removed", image.Name))
+	return originclient.Image{}, retry.Later(fmt.Errorf("no origin can confirm that image %s has not been removed", image.Name))
 }
 
 // A lookup asks the origins once.
-type lookup func(context.Context, catalog.Ref) (originapi.Image, error)
+type lookup func(context.Context, catalog.Ref) (originclient.Image, error)
 
-func (r *resolver) ask(ctx context.Context, ref catalog.Ref, lookUp lookup, allowed fallback) (originapi.Image, error) {
+func (r *resolver) ask(ctx context.Context, ref catalog.Ref, lookUp lookup, allowed fallback) (originclient.Image, error) {
 	if err := r.ledger.ReadyToAttach(); err != nil {
-		return originapi.Image{}, retry.Later(err)
+		return originclient.Image{}, retry.Later(err)
 	}
 	last, err := r.ledger.LastKnown(ref.Name)
 	if errors.Is(err, originapi.ErrRemoved) && !r.ledger.MayRevive(ref.Name) {
-		return originapi.Image{}, err
+		return originclient.Image{}, err
 	}
 	wasKnown := last.Name == ref.Name
 	// A known image needs only one brief try, if the host has its plan or no origin is there to give one.
@@ -143,14 +144,14 @@ func (r *resolver) ask(ctx context.Context, ref catalog.Ref, lookUp lookup, allo
 		err = retry.Later(fmt.Errorf("the origins gave no image for %s within %v: %w", ref.Name, timeout, err))
 	}
 	if err != nil {
-		return originapi.Image{}, err
+		return originclient.Image{}, err
 	}
 	r.remember(image)
 	return image, nil
 }
 
 // keepAsking repeats a lookup whose failure may pass, until timeout runs out or the caller has had enough.
-func keepAsking(ctx context.Context, ref catalog.Ref, lookUp lookup, timeout time.Duration, enough func() bool) (originapi.Image, error) {
+func keepAsking(ctx context.Context, ref catalog.Ref, lookUp lookup, timeout time.Duration, enough func() bool) (originclient.Image, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	image, err := lookUp(ctx, ref)
@@ -205,7 +206,7 @@ func (r *resolver) age(digest piece.Name) int {
 
 func (r *resolver) plan(digest piece.Name) piece.Ref { return r.byDigest(digest).Image.Plan }
 
-func (r *resolver) remember(image originapi.Image) {
+func (r *resolver) remember(image originclient.Image) {
 	r.known.Update(func(old []knownImage) []knownImage {
 		known := []knownImage{{Image: image}}
 		for _, k := range old {

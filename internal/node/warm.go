@@ -15,7 +15,7 @@ import (
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/prefetch"
 	"swarmboot/internal/origin/catalog"
-	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/swarm"
 )
@@ -179,7 +179,7 @@ func (w *warmer) persist(ctx context.Context, ref catalog.Ref, pace boot.Pace) (
 }
 
 // fetch returns the hot pieces, which may not all have been fetched, or have reached the disk.
-func (w *warmer) fetch(ctx context.Context, image originapi.Image, pace boot.Pace) ([]piece.Ref, error) {
+func (w *warmer) fetch(ctx context.Context, image originclient.Image, pace boot.Pace) ([]piece.Ref, error) {
 	start := time.Now()
 	use := w.node.images.Use(image, pace)
 	defer use.Release()

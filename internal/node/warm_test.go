@@ -14,6 +14,7 @@ import (
 	"swarmboot/internal/node/prefetch"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/test/must"
 )
 
@@ -74,7 +75,7 @@ func TestAHostWhoseCacheIsDeletedDuringTheWaitIsWarmedAgain(t *testing.T) {
 	deleted := false
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	result, err := f.operator().Warm(ctx, f.record, func(so originapi.Warming) bool {
+	result, err := f.operator().Warm(ctx, f.record, func(so originclient.Warming) bool {
 		if so.Warm == 1 && !deleted && len(h.status().Placing) == 0 { // a host that is still filling would mend the loss by itself
 			h.remove(h.node.path("cache"))
 			deleted = true
@@ -151,14 +152,14 @@ func TestACacheThatIsDeletedAsTheWaitEndsIsNoticed(t *testing.T) {
 	h, slow := f.newHost(), f.newHost()
 	eventually(t, "the hosts know each other", func() bool { return h.status().Members == 2 && slow.status().Members == 2 })
 	operator := f.operator()
-	must.Get(operator.Warm(t.Context(), f.record, func(originapi.Warming) bool { return true })) // so that the next order is done at once
+	must.Get(operator.Warm(t.Context(), f.record, func(originclient.Warming) bool { return true })) // so that the next order is done at once
 	slow.node.orders.mu.Lock()
 	goOn := sync.OnceFunc(slow.node.orders.mu.Unlock)
 	defer goOn()
 	deleted := false
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	result, err := operator.Warm(ctx, f.record, func(so originapi.Warming) bool {
+	result, err := operator.Warm(ctx, f.record, func(so originclient.Warming) bool {
 		if so.Warm == 1 && !deleted {
 			h.remove(h.node.path("cache"))
 			deleted = true
@@ -188,7 +189,7 @@ func TestAHostThatIsPutBackDuringTheWaitIsWarmed(t *testing.T) {
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	result, err := f.operator().Warm(ctx, f.record, func(originapi.Warming) bool { undo(); return true })
+	result, err := f.operator().Warm(ctx, f.record, func(originclient.Warming) bool { undo(); return true })
 	if err != nil || result.Warm != 2 || !f.holdShares([]*host{back, slow}, f.record) {
 		t.Errorf("got %+v and %v", result, err)
 	}

@@ -12,6 +12,7 @@ import (
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin/dashboard"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
 )
@@ -73,7 +74,7 @@ func TestAReadOfAGuestsOwnWritesIsWatchedWhileItHangs(t *testing.T) {
 }
 
 func (f *testFarm) view(query originapi.WatchQuery) dashboard.View {
-	views, _ := originapi.Watch[dashboard.View](f.Context(), f.operator(), query) // the caller tries again
+	views, _ := originclient.Watch[dashboard.View](f.Context(), f.operator(), query) // the caller tries again
 	return views[f.addr]
 }
 

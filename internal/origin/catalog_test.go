@@ -12,6 +12,7 @@ import (
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/statefile"
 	"swarmboot/internal/platform/vfs/crashfs"
@@ -109,7 +110,7 @@ func TestAForgottenHostThatReturnsLosesWhatWasFreed(t *testing.T) {
 		eventually(t, "it is forgotten", func() bool { was, _ := operator.Forget(t.Context(), h.addr, true); return was.Host })
 		_, err := operator.Remove(t.Context(), []string{"rc"})
 		must.Pass(t, err)
-		r.collect(originapi.Retention{})
+		r.collect(originclient.Retention{})
 		r.wantData(record, false)
 
 		h = r.hostOn(disk, 0)

@@ -13,7 +13,7 @@ import (
 
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
-	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/upload"
 	"swarmboot/test/must"
@@ -121,7 +121,7 @@ func TestOneOriginUnderTwoAddressesCountsOnce(t *testing.T) {
 		r.awaitCheck()
 		addr := r.origins[0].addr
 		host, port, _ := strings.Cut(addr, ":")
-		twice := must.Get(originapi.NewClient([]string{addr, host + ":0" + port}, r.ring, keys.Publisher))
+		twice := must.Get(originclient.NewClient([]string{addr, host + ":0" + port}, r.ring, keys.Publisher))
 		defer twice.Close()
 		if all, err := twice.Check(t.Context(), func(int64, int64) {}); err == nil || len(all.Images[0].Origins) != 1 {
 			t.Errorf("the check gave %v, and %+v", err, all.Images)

@@ -15,7 +15,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
-	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
@@ -30,7 +30,7 @@ func TestNoNameGoesWhileTheNewestImageIsDamaged(t *testing.T) {
 	newest := r.publish("rc2", randomImage(2, 64<<10))
 	r.spoil(randomImage(2, 64<<10))
 	must.Get(s.store.Damaged(t.Context(), newest)) // as a scrub would
-	if _, err := r.client(keys.Publisher).Collect(t.Context(), originapi.Retention{KeepLast: 1}); err == nil || !s.has("rc1") {
+	if _, err := r.client(keys.Publisher).Collect(t.Context(), originclient.Retention{KeepLast: 1}); err == nil || !s.has("rc1") {
 		t.Errorf("gc gave %v, and rc1 is there: %v", err, s.has("rc1"))
 	}
 }
@@ -44,7 +44,7 @@ func TestGCKeepsALiveNameThatHasNoRecord(t *testing.T) {
 	must.Get(r.client(keys.Publisher).Remove(t.Context(), []string{"rc1"}))
 	s.awaitHosts(t.Context()) // so that gc comes before the record is written again
 	must.Pass(t, os.Remove(filepath.Join(s.dir, "images", "rc2.json")))
-	if r.collect(originapi.Retention{}); !s.hasData(next) {
+	if r.collect(originclient.Retention{}); !s.hasData(next) {
 		t.Error("gc freed it")
 	}
 }
@@ -53,7 +53,7 @@ func TestAStoresGroupCanReadItsCatalogue(t *testing.T) {
 	t.Parallel()
 	r := rigOnRealDisks(t, 1)
 	r.publish("rc", tinyImage)
-	r.collect(originapi.Retention{}) // by then the folder is marked
+	r.collect(originclient.Retention{}) // by then the folder is marked
 	for _, file := range []string{"catalog.json", "log.json", "state.json"} {
 		if mode := must.Get(os.Stat(filepath.Join(r.origins[0].dir, file))).Mode(); mode&0o004 == 0 {
 			t.Errorf("with the mode %v, only the origin's own group can read %s", mode, file)
@@ -88,7 +88,7 @@ func TestGCKeepsANameThatWasBoundWhileItWaited(t *testing.T) {
 		endPublish := must.Get(s.store.Pin(t.Context()))
 		var collecting errgroup.Group
 		collecting.Go(func() error {
-			_, err := r.client(keys.Publisher).Collect(t.Context(), originapi.Retention{})
+			_, err := r.client(keys.Publisher).Collect(t.Context(), originclient.Retention{})
 			return err
 		})
 		time.Sleep(500 * time.Millisecond) // for gc to make its plan; if it is later, the test only proves less
@@ -118,7 +118,7 @@ func TestGCBesideAnUnreadablePackFetchesAnImageThatIsYetToBeCopied(t *testing.T)
 		record := r.origins[0].publishLocally("new", randomImage(1, 64<<10))
 		eventually(t, "a copy fails", copyFailed.Load)
 		mend()
-		if r.collect(originapi.Retention{KeepLast: 2}); !s.hasData(record) {
+		if r.collect(originclient.Retention{KeepLast: 2}); !s.hasData(record) {
 			t.Error("gc went on without the image")
 		}
 	})

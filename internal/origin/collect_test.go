@@ -13,6 +13,7 @@ import (
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
@@ -20,7 +21,7 @@ import (
 	"swarmboot/test/slow"
 )
 
-func (r *rig) collect(retention originapi.Retention) originapi.Collected {
+func (r *rig) collect(retention originclient.Retention) originclient.Collected {
 	r.t.Helper()
 	result, err := r.client(keys.Publisher).Collect(r.t.Context(), retention)
 	must.Pass(r.t, err)
@@ -49,7 +50,7 @@ func TestKeepLast(t *testing.T) {
 		must.Pass(t, h.attach(t.Context(), "rc0"))
 		r.origins[0].heard("rc0")
 		for _, dryRun := range []bool{true, false} {
-			result := r.collect(originapi.Retention{KeepLast: 2, Prefix: "rc", DryRun: dryRun})
+			result := r.collect(originclient.Retention{KeepLast: 2, Prefix: "rc", DryRun: dryRun})
 			if !slices.Equal(result.Removed, []string{"rc1"}) || !slices.Equal(result.InUse, []string{"rc0"}) ||
 				result.Origins[r.origins[1].addr].Freed < 1<<20 {
 				t.Fatalf("dry run %v: %+v", dryRun, result)
@@ -67,7 +68,7 @@ func TestKeepLast(t *testing.T) {
 
 		h.detachAll()
 		eventually(t, "the detached image goes", func() bool {
-			return slices.Contains(r.collect(originapi.Retention{KeepLast: 2, Prefix: "rc"}).Removed, "rc0")
+			return slices.Contains(r.collect(originclient.Retention{KeepLast: 2, Prefix: "rc"}).Removed, "rc0")
 		})
 	})
 }
@@ -92,14 +93,14 @@ func TestASilentHostKeepsItsImagesUntilForgotten(t *testing.T) {
 		later := r.publish("later", randomImage(2, 1<<20))
 		_, err = operator.Remove(ctx, []string{"rc", "later"})
 		must.Pass(t, err)
-		if spares := r.collect(originapi.Retention{}).Origins[r.origins[1].addr].SparedFor; len(spares) != 1 || spares[0].Host != h.addr {
+		if spares := r.collect(originclient.Retention{}).Origins[r.origins[1].addr].SparedFor; len(spares) != 1 || spares[0].Host != h.addr {
 			t.Fatal(spares)
 		}
 		r.wantOnlyTheGraceToKeep(later) // the restart may have been a restore, which only that host could show
 		r.wantData(record, true)
 
 		r.origins[0].stop()
-		_, err = r.client(keys.Publisher, r.origins[1]).Collect(ctx, originapi.Retention{})
+		_, err = r.client(keys.Publisher, r.origins[1]).Collect(ctx, originclient.Retention{})
 		wantRetry(t, err)
 		r.start()
 		r.emptyTrash()
@@ -143,11 +144,11 @@ func TestKeepLastSparesWhatATagCanBeRolledBackTo(t *testing.T) {
 		for i := range 6 {
 			r.publishTagged(fmt.Sprint("rc", i), numbered(i), "latest")
 		}
-		if old := r.collect(originapi.Retention{KeepLast: 1}); !slices.Equal(old.Removed, []string{"rc0", "rc1"}) || len(old.WasTagged) != originapi.DefaultKeepTagged {
+		if old := r.collect(originclient.Retention{KeepLast: 1}); !slices.Equal(old.Removed, []string{"rc0", "rc1"}) || len(old.WasTagged) != originclient.DefaultKeepTagged {
 			t.Fatalf("gc did %+v", old)
 		}
 		must.Pass(t, r.tagLatest("rc2", 0))
-		if old := r.collect(originapi.Retention{KeepLast: 1, KeepTagged: new(0)}); !slices.Equal(old.Removed, []string{"rc3", "rc4"}) || !slices.Equal(old.Tagged, []string{"rc2"}) {
+		if old := r.collect(originclient.Retention{KeepLast: 1, KeepTagged: new(0)}); !slices.Equal(old.Removed, []string{"rc3", "rc4"}) || !slices.Equal(old.Tagged, []string{"rc2"}) {
 			t.Errorf("with no earlier image kept, gc did %+v", old)
 		}
 	})
@@ -182,7 +183,7 @@ func TestCollectBesidePublishesAndAttaches(t *testing.T) {
 	defer stop()
 	collector.Go(func() {
 		for client := r.client(keys.Publisher); ctx.Err() == nil; {
-			if _, err := client.Collect(ctx, originapi.Retention{}); err != nil && ctx.Err() == nil {
+			if _, err := client.Collect(ctx, originclient.Retention{}); err != nil && ctx.Err() == nil {
 				t.Error(err)
 			}
 		}
@@ -209,7 +210,7 @@ func TestCollectBesidePublishesAndAttaches(t *testing.T) {
 		attaching.Wait()
 		must.Pass(t, err)
 	}
-	r.collect(originapi.Retention{})
+	r.collect(originclient.Retention{})
 	for _, record := range attached {
 		r.wantData(record, true)
 	}
@@ -226,7 +227,7 @@ func TestKeepLastCountsReleasesThatOnlyAnotherOriginHolds(t *testing.T) {
 			return nil
 		})
 		r.origins[1].publishLocally("new", randomImage(1, 4096))
-		if old := r.collect(originapi.Retention{KeepLast: 1}); !slices.Equal(old.Removed, []string{"old"}) || r.origins[0].has("new") {
+		if old := r.collect(originclient.Retention{KeepLast: 1}); !slices.Equal(old.Removed, []string{"old"}) || r.origins[0].has("new") {
 			t.Errorf("gc removed %v", old.Removed)
 		}
 	})

@@ -8,6 +8,7 @@ import (
 
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/test/must"
 	"swarmboot/test/slow"
@@ -22,7 +23,7 @@ func TestAContributorMakesNoMemberOfAnOriginThatItNames(t *testing.T) {
 			s.start()
 		}
 		ring := must.Get(r.ring.IssueTo(keys.Holder{Role: keys.Contributor, Prefix: "failed-"}))
-		job := must.Get(originapi.NewClient([]string{r.origins[0].addr, r.origins[1].addr}, ring, keys.Contributor))
+		job := must.Get(originclient.NewClient([]string{r.origins[0].addr, r.origins[1].addr}, ring, keys.Contributor))
 		defer job.Close()
 		if _, _, err := uploadToAll(t.Context(), job, "failed-0", tinyImage); err == nil || !strings.Contains(err.Error(), "is no member") {
 			t.Errorf("the upload ended with %v", err)
@@ -40,7 +41,7 @@ func TestAContributorOnlyAddsImagesUnderItsPrefix(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		r, ctx := newRig(t, 2), t.Context()
 		ring := must.Get(r.ring.IssueTo(keys.Holder{Role: keys.Contributor, Prefix: "failed-"}))
-		job := must.Get(originapi.NewClient([]string{r.origins[0].addr, r.origins[1].addr}, ring, keys.Contributor))
+		job := must.Get(originclient.NewClient([]string{r.origins[0].addr, r.origins[1].addr}, ring, keys.Contributor))
 		defer job.Close()
 		release := r.publish("rc", randomImage(1, 4096))
 		record, _, err := uploadToAll(ctx, job, "failed-1", tinyImage)
@@ -50,8 +51,8 @@ func TestAContributorOnlyAddsImagesUnderItsPrefix(t *testing.T) {
 		_, _, outside := uploadToAll(ctx, job, "rc2", tinyImage)
 		_, tag := job.Tag(ctx, catalog.Tagging{Tag: "failed-tag", Image: catalog.Ref{Name: "failed-1"}}, 0)
 		_, remove := job.Remove(ctx, []string{"failed-1"})
-		_, retire := job.Collect(ctx, originapi.Retention{KeepLast: 1})
-		_, collect := job.Collect(ctx, originapi.Retention{})
+		_, retire := job.Collect(ctx, originclient.Retention{KeepLast: 1})
+		_, collect := job.Collect(ctx, originclient.Retention{})
 		_, forget := job.Forget(ctx, "host.invalid:1", true)
 		_, _, tagged := uploadTagged(ctx, job, 0, "failed-2", tinyImage, "failed-tag")
 		for _, err := range []error{outside, tag, remove, retire, collect, forget, tagged, job.Pardon(ctx), job.HandIn(ctx, release.Digest, "boot", someBoot)} {
@@ -67,7 +68,7 @@ func TestOriginsFinishAContributorsPublishThatBrokeOff(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		ring := must.Get(r.ring.IssueTo(keys.Holder{Role: keys.Contributor, Prefix: "job-"}))
-		job := must.Get(originapi.NewClient([]string{r.origins[0].addr}, ring, keys.Contributor))
+		job := must.Get(originclient.NewClient([]string{r.origins[0].addr}, ring, keys.Contributor))
 		defer job.Close()
 		mend := r.origins[0].failOn(writesRecord)
 		if _, _, err := uploadToAll(t.Context(), job, "job-1", tinyImage); !errors.Is(err, originapi.ErrUnknown) || r.origins[0].has("job-1") {

@@ -11,6 +11,7 @@ import (
 	"swarmboot/internal/image/profile"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 )
 
 const (
@@ -88,7 +89,7 @@ func (c *copier) round() {
 }
 
 // fetch brings what the store lacks of an image from a peer.
-func (o *Origin) fetch(ctx context.Context, peer *originapi.Client, image store.Record) error {
+func (o *Origin) fetch(ctx context.Context, peer *originclient.Client, image store.Record) error {
 	if err := o.fetching.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -111,7 +112,7 @@ func (c *copier) try(j job, run func() error) {
 	}
 }
 
-func (c *copier) copyImage(peer *originapi.Client, image store.Record) error {
+func (c *copier) copyImage(peer *originclient.Client, image store.Record) error {
 	err := c.fetchSound(peer, image)
 	if err == nil {
 		err = c.shelve(image)
@@ -123,7 +124,7 @@ func (c *copier) copyImage(peer *originapi.Client, image store.Record) error {
 }
 
 // fetchSound also reads the pieces that the store had already. One that no recorded image uses has been through no check.
-func (c *copier) fetchSound(peer *originapi.Client, image store.Record) (err error) {
+func (c *copier) fetchSound(peer *originclient.Client, image store.Record) (err error) {
 	if c.proof == nil {
 		c.proof, err = c.newProof()
 	}
@@ -140,7 +141,7 @@ func (c *copier) fetchSound(peer *originapi.Client, image store.Record) (err err
 	return c.fetch(c.ctx, peer, image)
 }
 
-func (c *copier) copyBoots(peer *originapi.Client, digest piece.Name) error {
+func (c *copier) copyBoots(peer *originclient.Client, digest piece.Name) error {
 	own, err := c.library.List(digest)
 	if err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
@@ -43,7 +44,7 @@ func TestEmptyOriginCatchesUp(t *testing.T) {
 		wantRetry(t, err)
 		_, _, err = uploadToAll(ctx, alone, "live", randomImage(3, 4096))
 		wantRetry(t, err)
-		_, err = alone.Collect(ctx, originapi.Retention{})
+		_, err = alone.Collect(ctx, originclient.Retention{})
 		wantRetry(t, err)
 
 		r.start()

@@ -8,6 +8,7 @@ import (
 
 	"swarmboot/internal/origin/dashboard"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 )
 
 // memberReports is what the other members have last said of themselves.
@@ -21,7 +22,7 @@ type memberReports struct {
 // askAfter describes another member.
 func (o *Origin) askAfter(addr string) dashboard.Origin {
 	o.condition.asking.Store(addr, time.Now())
-	views, err := originapi.Watch[dashboard.View](o.ctx, o.peers.control(addr), originapi.WatchQuery{Brief: true})
+	views, err := originclient.Watch[dashboard.View](o.ctx, o.peers.control(addr), originapi.WatchQuery{Brief: true})
 	if err != nil { // the client calls every member an origin
 		return dashboard.Origin{Addr: addr, Health: dashboard.Health{Problems: []string{strings.TrimPrefix(err.Error(), "origin "+addr+": ")}}}
 	}
@@ -38,7 +39,7 @@ func (o *Origin) overdue(addr string) bool {
 func (o *Origin) askOthers() error {
 	heard := memberReports{asked: time.Now()}
 	addrs, origins := o.otherMembers(), o.otherOrigins()
-	members, _ := originapi.AtOnce(addrs, func(addr string) (dashboard.Origin, error) { return o.askAfter(addr), nil })
+	members, _ := originclient.AtOnce(addrs, func(addr string) (dashboard.Origin, error) { return o.askAfter(addr), nil })
 	for _, addr := range addrs {
 		if member := members[addr]; slices.Contains(origins, addr) && !member.IsWitness {
 			heard.origins = append(heard.origins, member)

@@ -10,6 +10,7 @@ import (
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/origin/raftlog"
 	"swarmboot/internal/platform/retry"
 )
@@ -76,7 +77,7 @@ func (o *Origin) checkOff(ctx context.Context, addr string) error {
 		return fmt.Errorf("%s is running; stop it first", addr)
 	case ctx.Err() != nil:
 		return ctx.Err()
-	case !errors.Is(err, originapi.ErrSilent):
+	case !errors.Is(err, originclient.ErrSilent):
 		return fmt.Errorf("%s may be running; stop it first: %w", addr, err)
 	}
 	return nil
@@ -91,7 +92,7 @@ func (o *Origin) mayForget(r *http.Request, gone originapi.Forgetting) (none str
 	if gone.Force { // It would go on without every member that it cannot reach.
 		addrs = append(addrs, slices.DeleteFunc(gone.Running, func(addr string) bool { return addr == self || !o.awaitsMember(addr) })...)
 	}
-	_, err := originapi.AtOnce(addrs, func(addr string) (struct{}, error) {
+	_, err := originclient.AtOnce(addrs, func(addr string) (struct{}, error) {
 		if addr == gone.Addr {
 			return none, o.checkOff(r.Context(), addr)
 		} else if _, err := o.peers.control(addr).Identify(r.Context()); err != nil {

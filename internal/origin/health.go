@@ -16,6 +16,7 @@ import (
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/dashboard"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/origin/raftlog"
 	"swarmboot/internal/platform/health"
 	"swarmboot/internal/platform/retry"
@@ -83,7 +84,7 @@ func cutFrom(origin string) error {
 func (o *Origin) checkFellows(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, majorityTimeout)
 	defer cancel()
-	_, err := originapi.AtOnce(o.otherOrigins(), func(addr string) (originapi.Identity, error) {
+	_, err := originclient.AtOnce(o.otherOrigins(), func(addr string) (originapi.Identity, error) {
 		who, err := o.peers.control(addr).Identify(ctx)
 		if err != nil {
 			err = cutFrom(addr)

@@ -5,6 +5,7 @@ import (
 
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
@@ -59,7 +60,7 @@ func TestAFarmThatHasLostAChangeRefusesTagsAndChanges(t *testing.T) {
 			r.start()
 			_, tag := r.gives("latest")
 			_, _, publish := uploadToAll(ctx, r.client(keys.Publisher), "next", numbered(4))
-			_, gc := r.client(keys.Publisher).Collect(ctx, originapi.Retention{})
+			_, gc := r.client(keys.Publisher).Collect(ctx, originclient.Retention{})
 			for _, err := range []error{tag, publish, gc, r.remove("good"), r.tagLatest("good", 0), r.origins[0].Ready()} {
 				wantRetry(t, err)
 				wantWords(t, err, "--lost-history")

@@ -10,6 +10,7 @@ import (
 
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/upload"
 	"swarmboot/test/must"
@@ -55,7 +56,7 @@ func TestAHoldThatBreaksOffCountsUnlessTheGraceIsShortened(t *testing.T) {
 		reader.Close()
 		r.origins[0].awaitHold(true)
 		must.Pass(t, r.remove("rc"))
-		r.collect(originapi.Retention{})
+		r.collect(originclient.Retention{})
 		r.wantData(record, true)
 		r.emptyTrash()
 		r.wantData(record, false)
@@ -70,7 +71,7 @@ func TestRetentionSparesTheBaseOfARunningPublish(t *testing.T) {
 		u := must.Get(upload.Start(t.Context(), r.client(keys.Publisher), upload.Options{Name: "next"}))
 		defer u.Close()
 		must.Get(u.BuildOn(t.Context(), "base"))
-		if collected := r.collect(originapi.Retention{KeepLast: 1, Grace: new(time.Duration(0))}); len(collected.Removed) > 0 {
+		if collected := r.collect(originclient.Retention{KeepLast: 1, Grace: new(time.Duration(0))}); len(collected.Removed) > 0 {
 			t.Errorf("gc did %+v", collected)
 		}
 		r.wantData(base, true)

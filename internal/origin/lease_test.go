@@ -19,6 +19,7 @@ import (
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs/crashfs"
@@ -43,7 +44,7 @@ func TestGCBesideAPublishFreesOnlyWhatThatDoesNotReuse(t *testing.T) {
 		r.publish("reused", reused)
 		other := r.publish("other", randomImage(2, 1<<20))
 		must.Pass(t, r.remove("reused"), r.remove("other"))
-		gc := func() { must.Get(r.client(keys.Publisher).Collect(t.Context(), originapi.Retention{})) }
+		gc := func() { must.Get(r.client(keys.Publisher).Collect(t.Context(), originclient.Retention{})) }
 		must.Get(publish.Run(t.Context(), publish.Config{Stream: bytes.NewReader(append(reused, randomImage(3, 4<<20)...)), Name: "new",
 			To: func(ctx context.Context) (publish.Destination, error) {
 				u, err := upload.Start(ctx, r.client(keys.Publisher), upload.Options{})
@@ -118,7 +119,7 @@ func TestNoNameIsBoundToPiecesThatGCHasFreed(t *testing.T) {
 		u := must.Get(upload.Start(t.Context(), r.client(keys.Publisher), upload.Options{})) // its lease keeps nothing, as if it had been lost
 		defer u.Close()
 		must.Pass(t, r.remove("old"))
-		must.Get(r.client(keys.Publisher).Collect(t.Context(), originapi.Retention{}))
+		must.Get(r.client(keys.Publisher).Collect(t.Context(), originclient.Retention{}))
 		record.Name = "new"
 		_, err := u.Finish(t.Context(), record)
 		if _, unbound := s.catalog.Image("new"); !retry.Worthwhile(err) || !errors.Is(unbound, store.ErrNotFound) {
@@ -153,7 +154,7 @@ func TestGCSaysWhichPublishItWaitsFor(t *testing.T) {
 		defer must.Get(s.store.Pin(t.Context()))()
 		ctx, giveUp := context.WithCancelCause(t.Context())
 		defer giveUp(nil)
-		_, err := r.client(keys.Publisher).Collect(ctx, originapi.Retention{Waiting: giveUp})
+		_, err := r.client(keys.Publisher).Collect(ctx, originclient.Retention{Waiting: giveUp})
 		want := "origin " + s.addr + ": gc has to wait for the publishes under way: one with --store on the origin's machine"
 		if said := fmt.Sprint(context.Cause(ctx)); err == nil || !strings.HasPrefix(said, want) {
 			t.Errorf("gc said %q, and gave %v", said, err)

@@ -111,7 +111,7 @@ func TestALenderThatHangsOrLiesSpoilsNoPull(t *testing.T) {
 		r, stored := newRig(t, 1), piece.Raw.Encode(nil, tinyImage)
 		s := r.origins[0]
 		lend := func(id string, find func() []byte) {
-			lease := r.client(keys.Publisher).Lease(s.addr, id)
+			lease := r.client(keys.Publisher).Upload(s.addr, id)
 			must.Get(lease.Take(t.Context()))
 			serve := must.Get(lease.Lend(t.Context(), func(piece.Name) ([]byte, error) { return find(), nil }))
 			go func() { _ = serve() }() // it ends with the test
@@ -125,7 +125,7 @@ func TestALenderThatHangsOrLiesSpoilsNoPull(t *testing.T) {
 		if !bytes.Equal(s.pull(t.Context(), piece.Sum(stored), piece.Demand), stored) {
 			t.Error("the honest lender's piece does not arrive")
 		}
-		lease := r.client(keys.Publisher).Lease(s.addr, "none")
+		lease := r.client(keys.Publisher).Upload(s.addr, "none")
 		must.Get(lease.Take(t.Context()))
 		if lease.Ready(t.Context(), r.publish("rc", tinyImage), originapi.Indexed) == nil {
 			t.Error("an index alone is enough, although nobody lends the pieces")

@@ -13,6 +13,7 @@ import (
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/origin/raftlog"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs"
@@ -130,7 +131,7 @@ func TestAMemberOfAnotherFarmConfirmsNothing(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		r.publishAndRemove("rc")
-		peer := originapi.NewPeer(r.origins[0].addr, r.ring)
+		peer := originclient.NewPeer(r.origins[0].addr, r.ring)
 		defer peer.Close()
 		_, err := peer.Confirm(t.Context(), originapi.Confirmation{Name: "rc", Receipt: catalog.Receipt{Farm: "another"}})
 		wantRetry(t, err)

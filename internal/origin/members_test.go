@@ -9,6 +9,7 @@ import (
 
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/origin/raftlog"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
@@ -101,7 +102,7 @@ func TestAPairShrinksToOneAndGrowsAgain(t *testing.T) {
 
 			left.peers = nil
 			left.restart()
-			must.Get(r.client(keys.Publisher, left).Collect(ctx, originapi.Retention{}))
+			must.Get(r.client(keys.Publisher, left).Collect(ctx, originclient.Retention{}))
 			eventually(t, "the host, which still lists the lost origin, attaches the tag", func() bool { return h.attach(ctx, "latest") == nil })
 
 			r.start()

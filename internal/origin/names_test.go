@@ -11,6 +11,7 @@ import (
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
@@ -34,7 +35,7 @@ func (r *rig) remove(name string) error {
 
 func (r *rig) keepNewest() []string {
 	r.t.Helper()
-	collected, err := r.client(keys.Publisher).Collect(r.t.Context(), originapi.Retention{KeepLast: 1})
+	collected, err := r.client(keys.Publisher).Collect(r.t.Context(), originclient.Retention{KeepLast: 1})
 	must.Pass(r.t, err)
 	return collected.Removed
 }
@@ -311,7 +312,7 @@ func TestALostLogHidesNoCommit(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		must.Pass(t, r.commit("kept", numbered(1)))
-		r.collect(originapi.Retention{}) // by then the folders are marked
+		r.collect(originclient.Retention{}) // by then the folders are marked
 		farm := r.origins[0].catalog.Farm()
 		r.stop()
 		for _, s := range r.origins {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 )
 
@@ -21,30 +21,30 @@ type route struct {
 	addr, purpose string
 }
 
-func (p *peers) forLog(addr string) *originapi.Client  { return p.client(route{addr, "log"}) }
-func (p *peers) control(addr string) *originapi.Client { return p.client(route{addr, "lookups"}) }
-func (p *peers) bulk(addr string) *originapi.Client    { return p.client(route{addr, "pieces"}) }
+func (p *peers) forLog(addr string) *originclient.Client  { return p.client(route{addr, "log"}) }
+func (p *peers) control(addr string) *originclient.Client { return p.client(route{addr, "lookups"}) }
+func (p *peers) bulk(addr string) *originclient.Client    { return p.client(route{addr, "pieces"}) }
 
-func (p *peers) client(to route) *originapi.Client {
+func (p *peers) client(to route) *originclient.Client {
 	client, exists := p.clients.Load(to)
 	if !exists {
-		client, _ = p.clients.LoadOrStore(to, originapi.NewPeer(to.addr, p.ring)) // an unused client needs no Close
+		client, _ = p.clients.LoadOrStore(to, originclient.NewPeer(to.addr, p.ring)) // an unused client needs no Close
 	}
-	return client.(*originapi.Client)
+	return client.(*originclient.Client)
 }
 
 // redial drops the connections to an address, so that its name is looked up again.
 func (p *peers) redial(addr string) {
 	for to, client := range p.clients.Range {
 		if to.(route).addr == addr && p.clients.CompareAndDelete(to, client) {
-			client.(*originapi.Client).Close()
+			client.(*originclient.Client).Close()
 		}
 	}
 }
 
 func (p *peers) close() {
 	for _, client := range p.clients.Range {
-		client.(*originapi.Client).Close()
+		client.(*originclient.Client).Close()
 	}
 }
 
@@ -65,7 +65,7 @@ func (o *Origin) otherOrigins() []string {
 }
 
 // others yields the other origins, with their addresses.
-func (o *Origin) others(yield func(string, *originapi.Client) bool) {
+func (o *Origin) others(yield func(string, *originclient.Client) bool) {
 	for _, addr := range o.otherOrigins() {
 		if !yield(addr, o.peers.bulk(addr)) {
 			return

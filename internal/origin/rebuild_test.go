@@ -8,6 +8,7 @@ import (
 
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
@@ -38,7 +39,7 @@ func TestABackupFromBeforeARebuildChangesNothing(t *testing.T) {
 			old, sound := r.origins[0], r.origins[1]
 			r.publishAndRemove("rc")
 			r.publish("only-old", tinyImage)
-			r.collect(originapi.Retention{}) // by then the folders are marked
+			r.collect(originclient.Retention{}) // by then the folders are marked
 			backup := old.backup()
 			for _, file := range files {
 				must.Pass(t, backup.Remove("/store/"+file))

@@ -14,6 +14,7 @@ import (
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/internal/swarm/grid"
@@ -95,7 +96,7 @@ func TestARelayShowsHostsOnlyWhatItsCallerMayShow(t *testing.T) {
 			VMs: func() []piece.Name { return nil }}))
 		join := sync.OnceFunc(func() { close(joined) })
 		following.Go(func() {
-			host.Follow(ctx, originapi.Follower{Self: grid.Member{Addr: "host.invalid:1", Rack: "r"}, Log: quiet,
+			host.Follow(ctx, originclient.Follower{Self: grid.Member{Addr: "host.invalid:1", Rack: "r"}, Log: quiet,
 				Report:   func() (none originapi.Report) { return none },
 				OnRoster: func([]grid.Member) { join() }, OnImages: func([]store.Record) {},
 				OnPreview: func(p originapi.Preview) { previews <- p }})
@@ -103,9 +104,9 @@ func TestARelayShowsHostsOnlyWhatItsCallerMayShow(t *testing.T) {
 		<-joined
 
 		ring := must.Get(r.ring.IssueTo(keys.Holder{Role: keys.Contributor, Prefix: "rc"}))
-		job := must.Get(originapi.NewClient([]string{r.origins[0].addr, r.origins[1].addr}, ring, keys.Contributor))
+		job := must.Get(originclient.NewClient([]string{r.origins[0].addr, r.origins[1].addr}, ring, keys.Contributor))
 		defer job.Close()
-		send := func(client *originapi.Client, audience originapi.Audience, number byte) piece.Name {
+		send := func(client *originclient.Client, audience originapi.Audience, number byte) piece.Name {
 			return must.Get(publish.Run(ctx, publish.Config{Stream: bytes.NewReader(randomImage(number, 4096)), Name: fmt.Sprint("rc", number),
 				To: func(ctx context.Context) (publish.Destination, error) {
 					return upload.Start(ctx, client, upload.Options{Audience: audience})

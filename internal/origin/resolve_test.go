@@ -13,6 +13,7 @@ import (
 	"swarmboot/internal/image/profile"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/test/must"
@@ -146,7 +147,7 @@ func TestWrongKeyIsNamed(t *testing.T) {
 		trusting, err := stranger.Trusting(r.ring)
 		must.Pass(t, err)
 		for _, ring := range []*keys.Ring{stranger, trusting} {
-			client, err := originapi.NewClient([]string{r.origins[0].addr}, ring, keys.Node)
+			client, err := originclient.NewClient([]string{r.origins[0].addr}, ring, keys.Node)
 			must.Pass(t, err)
 			defer client.Close()
 			for range 20 {

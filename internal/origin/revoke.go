@@ -14,6 +14,7 @@ import (
 
 	"swarmboot/internal/origin/offline"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/statefile"
@@ -186,7 +187,7 @@ func (o *Origin) exchangeRevocations(r *http.Request, offer originapi.Revocation
 	return ring.Revocations(), nil
 }
 
-func (o *Origin) pullRevocations(ctx context.Context, member string, over *originapi.Client) error {
+func (o *Origin) pullRevocations(ctx context.Context, member string, over *originclient.Client) error {
 	ctx, cancel := context.WithTimeout(ctx, pullTimeout)
 	defer cancel()
 	learned, err := over.PullRevocations(ctx)
@@ -201,7 +202,7 @@ func (o *Origin) pullRevocations(ctx context.Context, member string, over *origi
 
 func (o *Origin) pullAllRevocations() error {
 	o.announceRevocations() // a new key file may have changed which of them count
-	_, _ = originapi.AtOnce(o.otherMembers(), func(member string) (any, error) {
+	_, _ = originclient.AtOnce(o.otherMembers(), func(member string) (any, error) {
 		return nil, o.pullRevocations(o.ctx, member, o.peers.control(member))
 	})
 	return nil // the origin's health tells of a member that does not answer

@@ -31,6 +31,7 @@ import (
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/offline"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/origin/raftlog"
 	netgate "swarmboot/internal/platform/gate"
 	"swarmboot/internal/platform/keys"
@@ -336,23 +337,23 @@ func (s *site) folder() offline.Folder {
 }
 
 // client talks to some origins, or to all if none is given.
-func (r *rig) client(as keys.Role, sites ...*site) *originapi.Client {
+func (r *rig) client(as keys.Role, sites ...*site) *originclient.Client {
 	if len(sites) == 0 {
 		sites = r.origins
 	}
 	ring, err := r.ring.Issue(as)
 	must.Pass(r.t, err)
-	client, err := originapi.NewClient(addresses(sites), ring, as)
+	client, err := originclient.NewClient(addresses(sites), ring, as)
 	must.Pass(r.t, err)
 	r.t.Cleanup(client.Close)
 	return client
 }
 
-func uploadToAll(ctx context.Context, client *originapi.Client, name string, image []byte) (record store.Record, sent int64, err error) {
+func uploadToAll(ctx context.Context, client *originclient.Client, name string, image []byte) (record store.Record, sent int64, err error) {
 	return uploadTo(ctx, client, 0, name, image)
 }
 
-func uploadTo(ctx context.Context, client *originapi.Client, least int, name string, image []byte) (record store.Record, sent int64, err error) {
+func uploadTo(ctx context.Context, client *originclient.Client, least int, name string, image []byte) (record store.Record, sent int64, err error) {
 	record, u, err := uploadTagged(ctx, client, least, name, image)
 	if u != nil {
 		sent = u.Sent()
@@ -360,7 +361,7 @@ func uploadTo(ctx context.Context, client *originapi.Client, least int, name str
 	return record, sent, err
 }
 
-func uploadTagged(ctx context.Context, client *originapi.Client, least int, name string, image []byte, tags ...string) (record store.Record, u *upload.Upload, err error) {
+func uploadTagged(ctx context.Context, client *originclient.Client, least int, name string, image []byte, tags ...string) (record store.Record, u *upload.Upload, err error) {
 	record, err = publish.Run(ctx, publish.Config{Stream: bytes.NewReader(image), Name: name,
 		To: func(ctx context.Context) (_ publish.Destination, err error) {
 			u, err = upload.Start(ctx, client, upload.Options{Least: least})
@@ -417,7 +418,7 @@ func randomImage(seed byte, size int) []byte {
 
 // host is a node as far as the origins can tell.
 type host struct {
-	*originapi.Client
+	*originclient.Client
 	addr    string
 	ledger  *catalog.Ledger
 	leave   func()
@@ -449,7 +450,7 @@ func (r *rig) hostOn(disk vfs.FS, number int, sites ...*site) *host {
 	ctx, cancel := context.WithCancel(context.Background())
 	var following sync.WaitGroup
 	following.Go(func() {
-		h.Follow(ctx, originapi.Follower{
+		h.Follow(ctx, originclient.Follower{
 			Self: grid.Member{Addr: h.addr, Rack: "r"}, Log: quiet,
 			Report: func() (report originapi.Report) {
 				h.with(func() { report.VMs, report.Stock = slices.Clone(h.vms), h.stock })
@@ -499,9 +500,9 @@ func (h *host) await(t testing.TB, wantUp, wantDown int) {
 }
 
 // Resolve tries again, as a node does, since a connection may be to an origin's last run.
-func (h *host) Resolve(ctx context.Context, ref catalog.Ref) (originapi.Image, error) {
+func (h *host) Resolve(ctx context.Context, ref catalog.Ref) (originclient.Image, error) {
 	image, err := h.Client.Resolve(ctx, ref)
-	if errors.Is(err, originapi.ErrSilent) {
+	if errors.Is(err, originclient.ErrSilent) {
 		return h.Client.Resolve(ctx, ref)
 	}
 	return image, err

@@ -6,7 +6,7 @@ import (
 	"net/http/httptrace"
 	"testing"
 
-	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/test/slow"
 )
 
@@ -14,7 +14,7 @@ func TestTheLogLeavesAConnectionOnWhichACallHadNoAnswer(t *testing.T) {
 	slow.Test(t)
 	t.Parallel()
 	r := newRig(t, 1)
-	peer := originapi.NewPeer(r.origins[0].addr, r.ring)
+	peer := originclient.NewPeer(r.origins[0].addr, r.ring)
 	defer peer.Close()
 	var used net.Conn
 	traced := httptrace.WithClientTrace(context.Background(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { used = info.Conn }})

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"swarmboot/internal/image/store"
-	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
@@ -60,7 +60,7 @@ func TestAnEmptyOriginBeginsNoFarmBesideTheOneThatACommandNames(t *testing.T) {
 		emptied.startOn(crashfs.New(2))
 		configured := r.client(keys.Publisher, emptied)
 		configured.Expect([]string{other.addr})
-		for _, operator := range []*originapi.Client{r.client(keys.Publisher), configured} {
+		for _, operator := range []*originclient.Client{r.client(keys.Publisher), configured} {
 			_, _, err := uploadTo(t.Context(), operator, 1, "rc", numbered(1))
 			wantRetry(t, err)
 			wantWords(t, err, "would begin a new farm, and "+other.addr)

@@ -14,7 +14,7 @@ import (
 
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
-	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
@@ -23,16 +23,16 @@ import (
 )
 
 // emptyTrash is gc with no grace. It still spares what hosts claim.
-func (r *rig) emptyTrash() originapi.Collected {
+func (r *rig) emptyTrash() originclient.Collected {
 	r.t.Helper()
-	return r.collect(originapi.Retention{Grace: new(time.Duration(0))})
+	return r.collect(originclient.Retention{Grace: new(time.Duration(0))})
 }
 
 // wantHeld fails unless gc holds a removed image for its grace, and says so.
 func (r *rig) wantHeld(record store.Record) {
 	r.t.Helper()
 	for _, dryRun := range []bool{true, false} {
-		trash := r.collect(originapi.Retention{DryRun: dryRun}).Trash
+		trash := r.collect(originclient.Retention{DryRun: dryRun}).Trash
 		if len(trash) != 1 || trash[0].Image != record.Name || trash[0].For > catalog.DefaultGrace || trash[0].For < catalog.DefaultGrace-time.Hour {
 			r.t.Fatalf("the trash holds %+v, want %s for 7 days (dry run: %v)", trash, record.Name, dryRun)
 		}
@@ -51,7 +51,7 @@ func (r *rig) wantOnlyTheGraceToKeep(record store.Record) {
 // wantFreed fails unless gc frees a removed image at once.
 func (r *rig) wantFreed(record store.Record) {
 	r.t.Helper()
-	if collected := r.collect(originapi.Retention{}); len(collected.Trash) > 0 {
+	if collected := r.collect(originclient.Retention{}); len(collected.Trash) > 0 {
 		r.t.Fatalf("gc did %+v", collected)
 	}
 	r.wantData(record, false)
@@ -170,7 +170,7 @@ func TestTheGraceRunsOnlyWithTheFarmAndALaterRestartDoesNotRenewIt(t *testing.T)
 		slow.Test(t)
 		r := newRig(t, 1)
 		record := r.publish("rc", tinyImage)
-		left := func() time.Duration { return r.collect(originapi.Retention{}).Trash[0].For }
+		left := func() time.Duration { return r.collect(originclient.Retention{}).Trash[0].For }
 		r.origins[0].restart()
 		must.Pass(t, r.remove("rc"))
 		r.wantHeld(record)
@@ -185,7 +185,7 @@ func TestTheGraceRunsOnlyWithTheFarmAndALaterRestartDoesNotRenewIt(t *testing.T)
 			t.Errorf("%v of the grace passed in %v, of which the farm was off for %v", passed, time.Since(began), off)
 		}
 		grace := catalog.DefaultGrace - after + time.Second
-		eventually(t, "a shorter grace ends", func() bool { return len(r.collect(originapi.Retention{Grace: &grace}).Trash) == 0 })
+		eventually(t, "a shorter grace ends", func() bool { return len(r.collect(originclient.Retention{Grace: &grace}).Trash) == 0 })
 		r.wantData(record, false)
 	})
 }
@@ -219,7 +219,7 @@ func TestAHostThatOnlyALostOriginKnewKeepsItsImage(t *testing.T) {
 			r.start()
 			r.awaitCopies("rc")
 			must.Pass(t, r.remove("rc"))
-			r.collect(originapi.Retention{})
+			r.collect(originclient.Retention{})
 			r.wantData(record, true)
 
 			h = r.comeBack(h, disk) // its claim undoes the release
@@ -300,7 +300,7 @@ func TestACopyOfAHostDoesNotFreeTheOriginalsImage(t *testing.T) {
 		copied := r.hostOn(disk.Crash(), 0) // meanwhile the original attaches the image from memory, out of reach
 		copied.await(t, 1, 0)
 		must.Pass(t, r.remove("rc"))
-		r.collect(originapi.Retention{})
+		r.collect(originclient.Retention{})
 		r.wantData(record, true)
 	})
 }
@@ -329,7 +329,7 @@ func TestGCNeedsEveryOriginAndNoWitness(t *testing.T) {
 		r := newFarm(t, 2, 1)
 		record := r.publish("rc", tinyImage)
 		must.Pass(t, r.remove("rc"))
-		_, err := r.client(keys.Publisher, r.origins[0]).Collect(t.Context(), originapi.Retention{})
+		_, err := r.client(keys.Publisher, r.origins[0]).Collect(t.Context(), originclient.Retention{})
 		wantWords(t, err, "needs every origin")
 		r.wantData(record, true)
 		r.witnesses[0].stop()

@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/test/must"
 )
@@ -21,7 +21,7 @@ func TestADamagedRecordOfARemovedImageStopsNoGCAndKeepsItsVMsData(t *testing.T) 
 	path := filepath.Join(s.dir, "images", "rc.json")
 	must.Pass(t, os.Remove(path), os.WriteFile(path, []byte("damaged"), 0o600))
 	s.start()
-	if freed := r.collect(originapi.Retention{}).Origins[s.addr].Images; !s.hasData(record) || len(freed) > 0 {
+	if freed := r.collect(originclient.Retention{}).Origins[s.addr].Images; !s.hasData(record) || len(freed) > 0 {
 		t.Errorf("gc freed it under its VM, or says that it freed %v", freed)
 	}
 	if _, err := os.Stat(path); err == nil {

@@ -16,6 +16,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 )
@@ -80,18 +81,18 @@ func (o *Origin) upload(w http.ResponseWriter, r *http.Request) error { return o
 
 // relay is upload, for every origin. The others are the catalogue's: a caller cannot send an origin to an address.
 func (o *Origin) relay(w http.ResponseWriter, r *http.Request) error {
-	var peers []*originapi.Client
+	var peers []*originclient.Client
 	for _, addr := range o.otherOrigins() {
-		peer := originapi.NewPeer(addr, o.peers.ring) // on a shared connection, one slow disk would hold up every publish
+		peer := originclient.NewPeer(addr, o.peers.ring) // on a shared connection, one slow disk would hold up every publish
 		defer peer.Close()
 		peers = append(peers, peer)
 	}
 	return o.receive(w, r, peers)
 }
 
-func (o *Origin) receive(w http.ResponseWriter, r *http.Request, peers []*originapi.Client) error {
+func (o *Origin) receive(w http.ResponseWriter, r *http.Request, peers []*originclient.Client) error {
 	showing := showingOf(r)
-	tally, err := originapi.RelayPieces(r.Context(), peers, showing, r.Body, func(pieces io.Reader) (uint64, error) {
+	tally, err := originclient.RelayPieces(r.Context(), peers, showing, r.Body, func(pieces io.Reader) (uint64, error) {
 		return originapi.StorePieces(o.store, pieces, o.watchUpload(showing))
 	})
 	if err == nil {

@@ -10,6 +10,7 @@ import (
 
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
@@ -108,7 +109,7 @@ func TestRacingPublishersLeaveOneImage(t *testing.T) {
 		r := newRig(t, 2)
 		r.publish("introduces-the-origins", tinyImage)
 		// Two publishers each know one origin only, and the third knows both.
-		clients := []*originapi.Client{r.client(keys.Publisher, r.origins[0]), r.client(keys.Publisher, r.origins[1]), r.client(keys.Publisher)}
+		clients := []*originclient.Client{r.client(keys.Publisher, r.origins[0]), r.client(keys.Publisher, r.origins[1]), r.client(keys.Publisher)}
 		const rounds = 25
 		winners := map[string]store.Record{}
 		for round := range rounds {

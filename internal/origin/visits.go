@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 )
 
 // visits knows the hosts that are checked in, by their IDs. The roster knows them by their addresses.
@@ -65,7 +66,7 @@ func (all *visits) of(name string) []*visit {
 
 // askAll returns each visit's reply, which is nil if none came before ctx ended.
 func (all *visits) askAll(ctx context.Context, ask originapi.Ask) map[*visit]*originapi.Reply {
-	replies, _ := originapi.AtOnce(all.list(), func(v *visit) (*originapi.Reply, error) { return v.ask(ctx, ask), nil })
+	replies, _ := originclient.AtOnce(all.list(), func(v *visit) (*originapi.Reply, error) { return v.ask(ctx, ask), nil })
 	return replies
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 )
@@ -58,7 +59,7 @@ func (o *Origin) finishWarming(record store.Record, asked *atomic.Bool) {
 		} else if !failed.IsZero() && (time.Since(failed) < pause || o.catalog.Outdated(record.Name)) {
 			continue
 		}
-		warming, err := originapi.WarmAsOrigin(o.ctx, record, func(originapi.Warming) bool { return waits() }, o.roster.Warm, maps.Collect(o.others))
+		warming, err := originclient.WarmAsOrigin(o.ctx, record, func(originclient.Warming) bool { return waits() }, o.roster.Warm, maps.Collect(o.others))
 		if err != nil || !waits() {
 			continue
 		}
@@ -70,6 +71,6 @@ func (o *Origin) finishWarming(record store.Record, asked *atomic.Bool) {
 			_ = o.keepPromises(record, true) // the origin's health tells why the log takes no entry
 			continue
 		}
-		failed, pause = time.Now(), min(2*pause, originapi.WarmTimeout)
+		failed, pause = time.Now(), min(2*pause, originclient.WarmTimeout)
 	}
 }

@@ -8,12 +8,12 @@ import (
 	"sync"
 
 	"swarmboot/internal/image/store"
-	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 )
 
 // dropouts is the origins that an upload goes on without. That needs --min-origins, and enough others.
 type dropouts struct {
-	quorum originapi.Quorum
+	quorum originclient.Quorum
 	least  int
 
 	dropping sync.Mutex
@@ -22,7 +22,7 @@ type dropouts struct {
 }
 
 // remaining is the quorum without the origins that were dropped.
-func (d *dropouts) remaining() originapi.Quorum {
+func (d *dropouts) remaining() originclient.Quorum {
 	d.dropping.Lock()
 	defer d.dropping.Unlock()
 	return d.quorum.Without(d.dropped)

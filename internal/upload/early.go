@@ -10,6 +10,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 )
 
 const (
@@ -27,7 +28,7 @@ const (
 type early struct {
 	*transfer
 	spool   *spool
-	pages   []*originapi.Stream
+	pages   []*originclient.Stream
 	urgent  atomic.Pointer[time.Time] // when something last had to pass the bulk
 	drained chan struct{}             // closed once every piece is queued, or the transfer has failed
 
@@ -142,7 +143,7 @@ func (e *early) offerLent(offsets []int64) (err error) {
 }
 
 func (e *early) gather(lent []piece.Name) error {
-	_, err := askAll(e.transfer, func(l originapi.Lease) ([]struct{}, error) { return nil, l.Gather(e.ctx, lent) })
+	_, err := askAll(e.transfer, func(l originclient.Upload) ([]struct{}, error) { return nil, l.Gather(e.ctx, lent) })
 	return err
 }
 

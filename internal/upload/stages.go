@@ -10,6 +10,7 @@ import (
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -132,7 +133,7 @@ func (u *Upload) deliver(r store.Record, extent originapi.Extent) error {
 
 // ready fails unless each origin that the upload needs has the image to an extent.
 func (u *Upload) ready(r store.Record, extent originapi.Extent) error {
-	_, err := askAll(u.transfer, func(l originapi.Lease) ([]struct{}, error) { return nil, l.Ready(u.ctx, r, extent) })
+	_, err := askAll(u.transfer, func(l originclient.Upload) ([]struct{}, error) { return nil, l.Ready(u.ctx, r, extent) })
 	return repairable(err)
 }
 
@@ -146,7 +147,7 @@ func repairable(err error) error {
 
 // shelve fails unless each origin that the upload needs has recorded the image. Any other offers it only while the lease lasts.
 func (u *Upload) shelve(ctx context.Context, r store.Record) error {
-	_, err := originapi.AtOnce(u.remaining().Origins(), func(origin string) (none struct{}, _ error) {
+	_, err := originclient.AtOnce(u.remaining().Origins(), func(origin string) (none struct{}, _ error) {
 		err := u.lease(origin).Shelve(u.dealWith(ctx, origin), r)
 		if err == nil || u.drop(origin, err) {
 			return none, nil

@@ -13,6 +13,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 )
 
 const (
@@ -27,17 +28,17 @@ const (
 // A transfer sends some origins the pieces that they lack, while an image is being cut.
 type transfer struct {
 	dropouts
-	bulk       *originapi.Client // for the pieces and their offers, so that no other request waits behind what those have buffered
+	bulk       *originclient.Client // for the pieces and their offers, so that no other request waits behind what those have buffered
 	origins    []string
 	ctx        context.Context // its cause is the first failure
 	fail       context.CancelCauseFunc
 	closers    []io.Closer    // the leases, and any spool
 	background sync.WaitGroup // ends with ctx
 	seen       seen
-	id         string                 // begins the leases' IDs
-	streams    []*originapi.Stream    // one for each origin, and then the relays
-	relays     chan *originapi.Stream // those not being written to; nil if the origins pass nothing on
-	sending    sync.WaitGroup         // batches
+	id         string                    // begins the leases' IDs
+	streams    []*originclient.Stream    // one for each origin, and then the relays
+	relays     chan *originclient.Stream // those not being written to; nil if the origins pass nothing on
+	sending    sync.WaitGroup            // batches
 	free       chan *batch
 	sent       atomic.Int64
 
@@ -61,7 +62,7 @@ func (b *batch) add(name piece.Name, stored []byte, content store.Content) {
 
 // startTransfer starts a transfer, after waiting for any gc to end. Until it is closed, gc spares its pieces.
 // With relay, a piece that all origins lack goes to one, which passes it on. See journal/skimming.md.
-func startTransfer(ctx context.Context, q originapi.Quorum, options Options, relay bool) (*transfer, error) {
+func startTransfer(ctx context.Context, q originclient.Quorum, options Options, relay bool) (*transfer, error) {
 	u := &transfer{dropouts: dropouts{quorum: q, least: options.Least, dropped: map[string]bool{}, ends: map[string][]context.CancelFunc{}},
 		origins: q.Origins(), filling: &batch{}, batchBytes: batchBytes, free: make(chan *batch, offers+1)}
 	for range offers {
@@ -82,7 +83,7 @@ func startTransfer(ctx context.Context, q originapi.Quorum, options Options, rel
 		u.streams = append(u.streams, u.bulk.OpenStream(u.dealWith(u.ctx, origin), origin, originapi.PathUpload, showing, func(err error) { u.lose(origin, err) }))
 	}
 	if relay {
-		u.relays = make(chan *originapi.Stream, len(u.origins))
+		u.relays = make(chan *originclient.Stream, len(u.origins))
 		for _, origin := range u.origins {
 			s := u.bulk.OpenStream(u.ctx, origin, originapi.PathRelay, showing, u.fail)
 			u.streams = append(u.streams, s)
@@ -92,7 +93,7 @@ func startTransfer(ctx context.Context, q originapi.Quorum, options Options, rel
 	return u, nil
 }
 
-func (u *transfer) lease(origin string) originapi.Lease { return u.quorum.Lease(origin, u.id) }
+func (u *transfer) lease(origin string) originclient.Upload { return u.quorum.Upload(origin, u.id) }
 
 // lose fails the transfer, unless it can do without an origin that has failed.
 func (u *transfer) lose(origin string, why error) {
@@ -104,7 +105,7 @@ func (u *transfer) lose(origin string, why error) {
 // find counts a piece as held if every origin does.
 func (u *transfer) find(contents []store.Content, unread bool) []store.Found {
 	agreed := make([]store.Found, len(contents))
-	replies, err := askAll(u, func(l originapi.Lease) ([]store.Found, error) { return l.Find(u.ctx, contents, unread) })
+	replies, err := askAll(u, func(l originclient.Upload) ([]store.Found, error) { return l.Find(u.ctx, contents, unread) })
 	if err != nil {
 		u.fail(err) // which the next Add reports
 		return agreed
@@ -123,7 +124,7 @@ func (u *transfer) find(contents []store.Content, unread bool) []store.Found {
 }
 
 // askAll asks every origin at once. The replies parallel u.origins, and that of one which is dropped is nil.
-func askAll[A any](u *transfer, ask func(originapi.Lease) ([]A, error)) ([][]A, error) {
+func askAll[A any](u *transfer, ask func(originclient.Upload) ([]A, error)) ([][]A, error) {
 	replies, failures := make([][]A, len(u.origins)), make([]error, len(u.origins))
 	var asking sync.WaitGroup
 	remaining := u.remaining()
@@ -174,7 +175,7 @@ func (u *transfer) flush() {
 
 // send offers a batch to every origin, and sends what they lack.
 func (u *transfer) send(b *batch) error {
-	lacks, err := askAll(u, func(l originapi.Lease) ([]bool, error) { return l.On(u.bulk).Offer(u.ctx, b.names) })
+	lacks, err := askAll(u, func(l originclient.Upload) ([]bool, error) { return l.On(u.bulk).Offer(u.ctx, b.names) })
 	if err != nil {
 		return err
 	}
@@ -202,7 +203,7 @@ func (u *transfer) send(b *batch) error {
 }
 
 // write sends the chosen pieces of a batch.
-func (u *transfer) write(to *originapi.Stream, b *batch, chosen func(int) bool) {
+func (u *transfer) write(to *originclient.Stream, b *batch, chosen func(int) bool) {
 	for first, end := 0, 0; first < len(b.names); first = end + 1 {
 		size := 0
 		for end = first; end < len(b.names) && chosen(end); end++ {
@@ -233,7 +234,7 @@ func (u *transfer) complete() error {
 }
 
 // finishStreams takes streams to the origins in turn, and returns once what they carried is durable.
-func (u *transfer) finishStreams(streams []*originapi.Stream) error {
+func (u *transfer) finishStreams(streams []*originclient.Stream) error {
 	for _, s := range streams {
 		s.Close()
 	}

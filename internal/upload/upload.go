@@ -13,6 +13,7 @@ import (
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -39,7 +40,7 @@ type Options struct {
 // After any failure a new Upload goes on from the pieces that each origin has kept.
 type Upload struct {
 	*transfer
-	meeting  originapi.Meeting
+	meeting  originclient.Meeting
 	finds    *findQueue
 	early    *early // nil unless Options.Early
 	staged   bool   // the image is bootable before it is safe
@@ -58,9 +59,9 @@ type Upload struct {
 }
 
 // Start waits for any gc to end. Until the upload is closed, gc spares its pieces.
-func Start(ctx context.Context, client *originapi.Client, options Options) (*Upload, error) {
+func Start(ctx context.Context, client *originclient.Client, options Options) (*Upload, error) {
 	q, m, err := client.Meet(ctx, options.Least) // before the long work
-	if errors.Is(err, originapi.ErrSilent) && options.Least == 0 && len(client.Origins()) > 1 {
+	if errors.Is(err, originclient.ErrSilent) && options.Least == 0 && len(client.Origins()) > 1 {
 		return nil, fmt.Errorf("every origin must take the image, unless you give --min-origins: %w", err)
 	} else if err != nil {
 		return nil, err

@@ -20,7 +20,7 @@ import (
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/rigtest"
-	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/test/must"
 )
@@ -328,7 +328,7 @@ func TestFullOriginsStillBootAndCollect(t *testing.T) {
 	} else {
 		expect(t, dial(t, uri), 0, data)
 	}
-	for origin, report := range runJSON[originapi.Collected](o, "gc --keep-last 1").Origins {
+	for origin, report := range runJSON[originclient.Collected](o, "gc --keep-last 1").Origins {
 		if report.Freed < 20*mib {
 			t.Errorf("%s: %+v", origin, report)
 		}

@@ -13,7 +13,7 @@ import (
 	"swarmboot/internal/image/publish"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/dashboard"
-	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/upload"
 	"swarmboot/test/must"
@@ -82,7 +82,7 @@ func (o operator) publishEarly(ctx context.Context, image []byte, through func(*
 	for _, origin := range o.Origins {
 		origins = append(origins, origin.Addr)
 	}
-	client := must.Get(originapi.NewClient(origins, must.Get(keys.Load(o.path("farm.key"))), keys.Publisher))
+	client := must.Get(originclient.NewClient(origins, must.Get(keys.Load(o.path("farm.key"))), keys.Publisher))
 	defer client.Close()
 	_, err := publish.Run(ctx, publish.Config{Stream: bytes.NewReader(image), Name: "rc", To: func(ctx context.Context) (publish.Destination, error) {
 		u, err := upload.Start(ctx, client, upload.Options{Name: "rc", Early: true, Bootable: bootable})

@@ -16,7 +16,7 @@ import (
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin/dashboard"
-	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/test/must"
 )
 
@@ -68,7 +68,7 @@ func (o operator) listed(host *rig.Machine, flags string) (line dashboard.FleetH
 
 // sparedFor runs gc, and returns the hosts that hold it back.
 func (o operator) sparedFor() (addrs []string) {
-	for _, spare := range runJSON[originapi.Collected](o, "gc --grace 0").Origins[o.Origins[0].Addr].SparedFor {
+	for _, spare := range runJSON[originclient.Collected](o, "gc --grace 0").Origins[o.Origins[0].Addr].SparedFor {
 		addrs = append(addrs, spare.Host)
 	}
 	return addrs

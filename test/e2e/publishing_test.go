@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"swarmboot/internal/node/nodeapi"
-	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/test/must"
 )
 
@@ -121,7 +121,7 @@ func TestCollectionSparesRunningAndKeptVMs(t *testing.T) {
 		t.Errorf("a dry run left %s", names)
 	}
 	o.run("rm running", "its data stays")
-	for origin, report := range runJSON[originapi.Collected](o, "gc --keep-last 1").Origins {
+	for origin, report := range runJSON[originclient.Collected](o, "gc --keep-last 1").Origins {
 		if report.Freed < 4*mib {
 			t.Errorf("%s: %+v", origin, report)
 		}

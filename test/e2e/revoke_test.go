@@ -17,7 +17,7 @@ import (
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/synth"
 	"swarmboot/internal/origin/dashboard"
-	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/swarm/link"
 	"swarmboot/internal/swarm/wire"
@@ -150,7 +150,7 @@ func TestARevokedKeyIsShutOutWhileGuestsGoOn(t *testing.T) {
 	o.fails("farm --key leaked.key", 1, "leaked has been revoked")
 	o.on(stolen).comesToSay("status", "leaked has been revoked")
 	o.until("all that are up have confirmed", func() bool {
-		done := runJSON[originapi.Revoked](o, "revoke leaked")
+		done := runJSON[originclient.Revoked](o, "revoke leaked")
 		return len(done.Members) == 3 && done.Hosts == 2 && slices.Contains(done.Unconfirmed, away.Addr)
 	})
 	guestsGoOn()

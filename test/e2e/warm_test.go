@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"swarmboot/internal/lab/rig"
-	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/test/must"
 )
@@ -37,7 +37,7 @@ func TestWarmingTheFarmLeavesBootsNoNeedOfAnOrigin(t *testing.T) {
 	o.originsCount(0)
 	o.up()
 	must.Pass(t, o.Origins[:1].Kill())
-	if result := runJSON[originapi.Warming](o, "warm rc --farm --wait"); !result.Done || result.Warm != 4 {
+	if result := runJSON[originclient.Warming](o, "warm rc --farm --wait"); !result.Done || result.Warm != 4 {
 		t.Errorf("got %+v", result)
 	}
 	must.Pass(t, o.Origins.Kill())

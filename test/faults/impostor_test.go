@@ -18,6 +18,7 @@ import (
 	"swarmboot/internal/lab/trace"
 	"swarmboot/internal/origin/catalog"
 	api "swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/internal/swarm/grid"
@@ -78,12 +79,12 @@ func (f *farm) impostor(addr string, role keys.Role, answer misbehaviour) (strin
 
 // join puts an address on the roster, and waits until the hosts know of it.
 func (f *farm) join(addr string) {
-	client, err := api.NewClient(strings.Split(f.Origins.Addrs(), ","), f.ring(), keys.Node)
+	client, err := originclient.NewClient(strings.Split(f.Origins.Addrs(), ","), f.ring(), keys.Node)
 	f.must(err)
 	client.SpeakFor(catalog.OpenLedger(catalog.LedgerConfig{FS: crashfs.New(1), Path: "/host.json", Addr: addr, VMs: func() []piece.Name { return nil }}))
 	var following sync.WaitGroup
 	following.Go(func() {
-		client.Follow(f.t.Context(), api.Follower{Self: grid.Member{Addr: addr, Rack: "rack0"}, Log: slog.New(slog.DiscardHandler),
+		client.Follow(f.t.Context(), originclient.Follower{Self: grid.Member{Addr: addr, Rack: "rack0"}, Log: slog.New(slog.DiscardHandler),
 			Report: func() api.Report { return api.Report{} }, OnRoster: func([]grid.Member) {}, OnImages: func([]store.Record) {}})
 	})
 	f.t.Cleanup(func() { following.Wait(); client.Close() })

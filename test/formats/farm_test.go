@@ -15,6 +15,7 @@ import (
 	"swarmboot/internal/origin"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/statefile"
 	"swarmboot/internal/platform/vfs"
@@ -28,7 +29,7 @@ var eventually = poll.Wait{Limit: time.Minute, Every: 10 * time.Millisecond}.Unt
 // A farm is origins on stores that a release has written and, if there are several, a new witness.
 type farm struct {
 	*testing.T
-	*originapi.Client
+	*originclient.Client
 	ring    *keys.Ring
 	stores  []string
 	addrs   []string // the witness's is the last
@@ -46,7 +47,7 @@ func newFarm(t *testing.T, dir string, origins int) *farm {
 			must.Do(os.CopyFS(f.stores[i], os.DirFS(filepath.Join(dir, "store"))))
 		}
 	}
-	f.Client = must.Get(originapi.NewClient(f.addrs[:origins], f.ring, keys.Publisher))
+	f.Client = must.Get(originclient.NewClient(f.addrs[:origins], f.ring, keys.Publisher))
 	t.Cleanup(f.Close)
 	t.Cleanup(f.stop)
 	return f
@@ -66,7 +67,7 @@ func (f *farm) start() {
 		f.startMember(i)
 	}
 	eventually(f, "the farm takes a gc", func() bool {
-		_, err := f.Collect(f.Context(), originapi.Retention{DryRun: true})
+		_, err := f.Collect(f.Context(), originclient.Retention{DryRun: true})
 		return err == nil && !slices.ContainsFunc(f.running, func(o *origin.Origin) bool { return o.Ready() != nil })
 	})
 }
@@ -78,7 +79,7 @@ func (f *farm) stop() {
 	f.running = nil
 }
 
-func (f *farm) lookUp(word string) (originapi.Image, error) {
+func (f *farm) lookUp(word string) (originclient.Image, error) {
 	return f.Resolve(f.Context(), catalog.Ref{Name: word})
 }
 
@@ -151,7 +152,7 @@ func TestEveryEarlierVersionsStoreFoundsALogAndOpensAgain(t *testing.T) {
 						t.Errorf("the farm %q has become %q, and would refuse its hosts", older, id)
 					}
 					// A VM stands on the removed image, and only the origins' files say so.
-					for _, report := range must.Get(f.Collect(ctx, originapi.Retention{Grace: new(time.Duration(0))})).Origins {
+					for _, report := range must.Get(f.Collect(ctx, originclient.Retention{Grace: new(time.Duration(0))})).Origins {
 						if len(report.Spared) != 1 || len(report.SparedFor) != 1 || !report.SparedFor[0].InUse {
 							t.Errorf("gc did %+v", report)
 						}

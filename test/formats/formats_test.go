@@ -22,6 +22,7 @@ import (
 	"swarmboot/internal/origin"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/test/must"
@@ -36,10 +37,10 @@ func copyOf(t *testing.T, fixture string) string {
 }
 
 // startOrigin runs an origin on a fixture's store.
-func startOrigin(t *testing.T, dir string) (operator *originapi.Client, stop func()) {
+func startOrigin(t *testing.T, dir string) (operator *originclient.Client, stop func()) {
 	ring := must.Get(keys.Load(filepath.Join(dir, "test-only.key")))
 	o := must.Get(origin.Start(origin.Config{Store: filepath.Join(dir, "store"), Listener: must.Get(net.Listen("tcp", "127.0.0.1:0")), Keys: ring, Log: logTo(t)}))
-	operator = must.Get(originapi.NewClient([]string{o.Addr()}, ring, keys.Publisher))
+	operator = must.Get(originclient.NewClient([]string{o.Addr()}, ring, keys.Publisher))
 	return operator, func() {
 		operator.Close()
 		must.Do(o.Close())
@@ -53,7 +54,7 @@ func startNode(t *testing.T, dir string, origins ...string) *node.Node {
 }
 
 // start runs an origin and a node on a fixture's files.
-func start(t *testing.T, dir string) (n *node.Node, operator *originapi.Client, stop func()) {
+func start(t *testing.T, dir string) (n *node.Node, operator *originclient.Client, stop func()) {
 	operator, stopOrigin := startOrigin(t, dir)
 	n = startNode(t, dir, operator.Origins()...)
 	return n, operator, func() {

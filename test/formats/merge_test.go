@@ -14,6 +14,7 @@ import (
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/statefile"
 	"swarmboot/internal/platform/vfs"
@@ -113,7 +114,7 @@ func TestALogIsFoundedFromTwoOlderCataloguesThatDiffer(t *testing.T) {
 				t.Errorf("%s gave %+v (%v)", word, image, err)
 			}
 		}
-		must.Get(f.Collect(ctx, originapi.Retention{Grace: new(time.Duration(0))}))
+		must.Get(f.Collect(ctx, originclient.Retention{Grace: new(time.Duration(0))}))
 		f.stop()
 	}
 	f.wantSoundStores()

@@ -15,6 +15,7 @@ import (
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/node/slots"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/health"
 	"swarmboot/internal/platform/retry"
 )
@@ -33,7 +34,7 @@ type Boot struct {
 
 	record  records.VM
 	disk    records.Disk
-	origins *originapi.Client
+	origins *originclient.Client
 	folders *records.VMs
 	pauses  *health.Pauses
 	log     *slog.Logger
@@ -72,7 +73,7 @@ const (
 // Host is what all the boots on one host share. Its fields must not change once it is in use.
 type Host struct {
 	Images  *Images
-	Origins *originapi.Client // takes the profiles
+	Origins *originclient.Client // takes the profiles
 	Totals  *Totals
 	Pauses  *health.Pauses
 	// Quiet is how long a guest must read nothing new for its boot to count as done; 0 = 5 s.
@@ -84,7 +85,7 @@ type Host struct {
 
 // Start returns the boot of a VM's first disk, given an image for each slot. It never waits for the network.
 // The boot is followed, and its progress is saved in folders, until ctx ends or Close is called.
-func (h *Host) Start(ctx context.Context, folders *records.VMs, record records.VM, images []originapi.Image, past Past) *Boot {
+func (h *Host) Start(ctx context.Context, folders *records.VMs, record records.VM, images []originclient.Image, past Past) *Boot {
 	meter, commit, disks := newMeter(h.Totals, h.Pauses), new(CommitReads), record.All()
 	guest := piece.NewGuest().ID // a VM has one share of the host's link, however many disks it reads
 	start := func(slot int) *Boot {
@@ -103,7 +104,7 @@ func (h *Host) Start(ctx context.Context, folders *records.VMs, record records.V
 	return first
 }
 
-func (h *Host) start(ctx context.Context, b *Boot, image originapi.Image, guest uint32) {
+func (h *Host) start(ctx context.Context, b *Boot, image originclient.Image, guest uint32) {
 	record, fresh := b.record, b.past == JustMade
 	pace := Eager
 	if record.Kept {

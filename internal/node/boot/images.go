@@ -12,7 +12,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/node/memory"
 	"swarmboot/internal/node/prefetch"
-	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/pressure"
 	"swarmboot/internal/platform/refcount"
 )
@@ -71,7 +71,7 @@ type ImageUse struct {
 }
 
 // Use holds an image until the result's Release. It never waits for the network.
-func (s *Images) Use(image originapi.Image, pace Pace) ImageUse {
+func (s *Images) Use(image originclient.Image, pace Pace) ImageUse {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var use ImageUse

@@ -10,7 +10,7 @@ import (
 	"swarmboot/internal/node/clients"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/slots"
-	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -78,7 +78,7 @@ func errChangedMeanwhile(vm string) error {
 type comparison struct {
 	ctx          context.Context
 	images       *boot.Images
-	image        originapi.Image
+	image        originclient.Image
 	vm, revision string
 	disk         slots.Disk
 	blank        bool

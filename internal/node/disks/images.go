@@ -14,6 +14,7 @@ import (
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -25,8 +26,8 @@ type Images interface {
 	// It calls onAbsent if an origin says that the image is not bootable yet.
 	Await(ctx context.Context, ref catalog.Ref, text string, a nodeapi.Attach, onAbsent func()) error
 	// Resolve looks an image up. gc spares the image until it is passed to Release.
-	Resolve(ctx context.Context, ref catalog.Ref, a nodeapi.Attach) (originapi.Image, error)
-	Release(image originapi.Image)
+	Resolve(ctx context.Context, ref catalog.Ref, a nodeapi.Attach) (originclient.Image, error)
+	Release(image originclient.Image)
 	// Plan returns the last known prefetch plan of an image, if any, without waiting for the network.
 	Plan(digest piece.Name) piece.Ref
 	// Freed reports whether an image is known to be removed, and its data freed.
@@ -81,8 +82,8 @@ func eachDisk(wanted []wantedDisk, do func(slot int, w wantedDisk) error) error 
 }
 
 // bind resolves the images of new disks, which gc then spares. The caller must call release, even after an error.
-func (t *Table) bind(ctx context.Context, wanted []wantedDisk, a nodeapi.Attach) (disks []records.Disk, images []originapi.Image, release func(), err error) {
-	disks, images = make([]records.Disk, len(wanted)), make([]originapi.Image, len(wanted))
+func (t *Table) bind(ctx context.Context, wanted []wantedDisk, a nodeapi.Attach) (disks []records.Disk, images []originclient.Image, release func(), err error) {
+	disks, images = make([]records.Disk, len(wanted)), make([]originclient.Image, len(wanted))
 	held := make([]bool, len(wanted))
 	err = eachDisk(wanted, func(slot int, w wantedDisk) error {
 		if w.blank() {

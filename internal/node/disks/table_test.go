@@ -19,7 +19,7 @@ import (
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/node/tasks"
 	"swarmboot/internal/origin/catalog"
-	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/health"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/swarm/sched"
@@ -34,7 +34,7 @@ var eventually = poll.Wait{Limit: 30 * time.Second, Every: 10 * time.Millisecond
 // emptyFarm knows an image by every name, and has none of their pieces.
 type emptyFarm struct{}
 
-func (emptyFarm) Resolve(_ context.Context, ref catalog.Ref, _ nodeapi.Attach) (image originapi.Image, _ error) {
+func (emptyFarm) Resolve(_ context.Context, ref catalog.Ref, _ nodeapi.Attach) (image originclient.Image, _ error) {
 	image.Name, image.Digest, image.Size = ref.Name, piece.Sum([]byte(ref.Name)), 1<<20
 	return image, nil
 }
@@ -48,7 +48,7 @@ func (emptyFarm) Get(ctx context.Context, _ piece.Ref, _ piece.Need) ([]byte, er
 	return nil, ctx.Err()
 }
 
-func (emptyFarm) Release(originapi.Image)                        {}
+func (emptyFarm) Release(originclient.Image)                     {}
 func (emptyFarm) Plan(piece.Name) piece.Ref                      { return piece.Ref{} }
 func (emptyFarm) Freed(context.Context, string, piece.Name) bool { return false }
 func (emptyFarm) Has(piece.Name) bool                            { return false }

@@ -22,6 +22,7 @@ import (
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/node/slots"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/health"
 	"swarmboot/internal/platform/process"
 	"swarmboot/internal/platform/vfs"
@@ -171,7 +172,7 @@ func (t *Table) restore(v *vm) *vm {
 		return v
 	}
 	disks := v.record.All()
-	images := make([]originapi.Image, len(disks))
+	images := make([]originclient.Image, len(disks))
 	for slot, disk := range disks {
 		images[slot].Plan, images[slot].Digest, images[slot].Size = t.images.Plan(disk.Digest), disk.Digest, disk.ImageSize
 	}

@@ -9,6 +9,7 @@ import (
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -25,7 +26,7 @@ type unresolved struct{ error }
 
 func (u unresolved) Unwrap() error { return u.error }
 
-func (t *Table) resolve(ctx context.Context, ref catalog.Ref, a nodeapi.Attach) (originapi.Image, error) {
+func (t *Table) resolve(ctx context.Context, ref catalog.Ref, a nodeapi.Attach) (originclient.Image, error) {
 	image, err := t.images.Resolve(ctx, ref, a)
 	if retry.Worthwhile(err) || errors.Is(err, originapi.ErrNotFound) {
 		err = unresolved{err}

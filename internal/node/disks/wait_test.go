@@ -8,6 +8,7 @@ import (
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -17,10 +18,10 @@ type fickleFarm struct {
 	failures chan error
 }
 
-func (f fickleFarm) Resolve(ctx context.Context, ref catalog.Ref, a nodeapi.Attach) (originapi.Image, error) {
+func (f fickleFarm) Resolve(ctx context.Context, ref catalog.Ref, a nodeapi.Attach) (originclient.Image, error) {
 	select {
 	case err := <-f.failures:
-		return originapi.Image{}, err
+		return originclient.Image{}, err
 	default:
 		return f.emptyFarm.Resolve(ctx, ref, a)
 	}
@@ -29,7 +30,7 @@ func (f fickleFarm) Resolve(ctx context.Context, ref catalog.Ref, a nodeapi.Atta
 func TestAWaitOutlastsEveryFailedLookupButARemoval(t *testing.T) {
 	table, farm := newTable(t), fickleFarm{failures: make(chan error, 3)}
 	table.images = farm
-	for _, err := range []error{originapi.ErrNotFound, retry.Later(originapi.ErrSilent), originapi.ErrRemoved} {
+	for _, err := range []error{originapi.ErrNotFound, retry.Later(originclient.ErrSilent), originapi.ErrRemoved} {
 		farm.failures <- err
 	}
 	if _, err := table.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", WaitSeconds: 600}); !errors.Is(err, originapi.ErrRemoved) {

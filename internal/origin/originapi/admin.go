@@ -1,15 +1,7 @@
 package originapi
 
 import (
-	"cmp"
-	"context"
-	"fmt"
-	"maps"
-	"slices"
-	"strings"
 	"time"
-
-	"swarmboot/internal/origin/catalog"
 )
 
 // The paths that operators' commands use.
@@ -21,44 +13,6 @@ const (
 	PathMayForget = "/may-forget" // Forgetting -> nothing; fails if the member runs, or if force would split the farm
 	PathForget    = "/forget"     // Forgetting -> Forgotten
 )
-
-// Remove retires names for good, and returns the images that they named. It removes nothing unless each name is, or was, an image's.
-func (c *Client) Remove(ctx context.Context, names []string) ([]catalog.Listing, error) {
-	q, err := c.convene(ctx, 1, Purpose{Freeing: true})
-	if err != nil {
-		return nil, err
-	}
-	before, _ := q.List(ctx) // it only describes the images
-	outcome, err := q.change(ctx, catalog.Command{Remove: &catalog.Removal{Names: names}}, nil)
-	removed := []catalog.Listing{}
-	for _, name := range outcome.Retired.Removed {
-		var listing catalog.Listing
-		if i := slices.IndexFunc(before.Images, func(l Listing) bool { return l.Name == name }); i >= 0 {
-			listing = before.Images[i].Listing
-		}
-		listing.Name = name
-		removed = append(removed, listing)
-	}
-	return removed, err
-}
-
-// Pardon accepts that the log has lost changes, so that the farm takes tags and changes again.
-func (c *Client) Pardon(ctx context.Context) error {
-	q, err := c.convene(ctx, 1, Purpose{Freeing: true})
-	if err == nil {
-		_, err = q.change(ctx, catalog.Command{Pardon: true}, nil)
-	}
-	return err
-}
-
-// Restored returns the time of the backup whose restore awaits a Pardon, or zero.
-func (c *Client) Restored(ctx context.Context) (taken time.Time, _ error) {
-	q, err := c.convene(ctx, 1, Purpose{})
-	for _, who := range q.who {
-		taken = cmp.Or(taken, who.Restored)
-	}
-	return taken, err
-}
 
 // Who picks hosts: those with an address or an ID or, if that is "", those that have been silent for some of the farm's running time.
 type Who struct {
@@ -89,128 +43,4 @@ type Forgotten struct {
 	Origin bool `json:"origin"` // or a witness
 	// HistoryLost says that the farm refuses tags and changes until the operator accepts their loss.
 	HistoryLost bool `json:"history_lost,omitempty"`
-}
-
-// Forget tells the farm that a member, or the hosts that are down and have an address or an ID, are gone for good.
-// Hosts that had VMs need force, and so does a member if those that are left are no majority.
-func (c *Client) Forget(ctx context.Context, who string, force bool) (all Forgotten, err error) {
-	q, err := c.convene(ctx, 1, Purpose{Freeing: true})
-	if err != nil {
-		return all, err
-	}
-	all, logged, err := q.forget(ctx, who, force)
-	if err != nil || logged {
-		return all, err
-	}
-	// Only a catalogue that a majority has confirmed can show that nobody has the address.
-	if _, err := q.meet(ctx, Occasion{Preliminary: true}); err != nil {
-		return all, err
-	}
-	again, _, err := q.forget(ctx, who, force)
-	return Forgotten{all.Host || again.Host, again.Origin, again.HistoryLost}, err
-}
-
-func (q Quorum) forget(ctx context.Context, who string, force bool) (all Forgotten, logged bool, err error) {
-	gone, err := q.hostsToForget(ctx, who, force)
-	if err == nil && len(gone) > 0 {
-		all.Host = true
-		_, err = q.change(ctx, catalog.Command{ForgetHosts: gone}, nil)
-	}
-	forgetting := Forgetting{Addr: who, Force: force}
-	if err == nil {
-		err = q.mayForget(ctx, forgetting)
-	}
-	for _, origin := range q.origins {
-		if err != nil {
-			break
-		}
-		var was Forgotten
-		was, err = call[Forgotten](ctx, q.Client, origin, PathForget, forgetting)
-		all = Forgotten{all.Host || was.Host, all.Origin || was.Origin, all.HistoryLost || was.HistoryLost}
-	}
-	return all, len(gone) > 0 || all.Origin, err
-}
-
-func (q Quorum) mayForget(ctx context.Context, forgetting Forgetting) error {
-	for origin, who := range q.who {
-		forgetting.Running = append(forgetting.Running, cmp.Or(who.Self, origin))
-	}
-	_, err := AtOnce(q.origins, func(origin string) (struct{}, error) {
-		return call[struct{}](ctx, q.Client, origin, PathMayForget, forgetting)
-	})
-	return err
-}
-
-// Missing says what became of the hosts that have long been missing, by their addresses.
-type Missing struct {
-	Forgotten []string `json:"forgotten"`
-	WithVMs   []string `json:"with_vms"` // these stay
-}
-
-// ForgetMissing is Forget for every host that has been silent for some time. It passes over those that had VMs, unless forced.
-func (c *Client) ForgetMissing(ctx context.Context, silence time.Duration, force bool) (Missing, error) {
-	missing, gone := Missing{[]string{}, []string{}}, map[string]uint64{}
-	q, err := c.convene(ctx, 0, Purpose{Freeing: true})
-	if err != nil {
-		return missing, err
-	}
-	hosts, err := q.findHosts(ctx, Who{SilentFor: silence})
-	for id, host := range hosts {
-		switch {
-		case host.origins < len(q.origins): // another has heard from it
-		case len(host.Images) > 0 && !force:
-			missing.WithVMs = append(missing.WithVMs, host.Addr)
-		default:
-			gone[id], missing.Forgotten = host.Version, append(missing.Forgotten, host.Addr)
-		}
-	}
-	if err == nil && len(gone) > 0 {
-		_, err = q.change(ctx, catalog.Command{ForgetHosts: gone}, nil)
-	}
-	slices.Sort(missing.Forgotten)
-	slices.Sort(missing.WithVMs)
-	return missing, err
-}
-
-// foundHost is the latest that any origin knows of a host. It is up if any says so.
-type foundHost struct {
-	KnownHost
-	origins int // how many have listed it
-}
-
-func (q Quorum) findHosts(ctx context.Context, who Who) (map[string]foundHost, error) {
-	known, err := askEach[[]KnownHost](ctx, q.Client, PathWho, who)
-	hosts := map[string]foundHost{}
-	for _, host := range slices.Concat(slices.Collect(maps.Values(known))...) {
-		found := hosts[host.ID]
-		up := found.Up || host.Up
-		if host.Version >= found.Version {
-			found.KnownHost = host
-		}
-		found.Up, found.origins = up, found.origins+1
-		hosts[host.ID] = found
-	}
-	return hosts, err
-}
-
-// hostsToForget returns, by ID, the versions of the latest statements. A late command then spares a host that has returned.
-func (q Quorum) hostsToForget(ctx context.Context, who string, force bool) (map[string]uint64, error) {
-	latest, err := q.findHosts(ctx, Who{Name: who})
-	if err != nil {
-		return nil, err
-	}
-	gone := map[string]uint64{}
-	for id, host := range latest {
-		if host.Up {
-			continue
-		} else if len(host.Images) > 0 && !force {
-			return nil, fmt.Errorf("%w: host %s has VMs on %s, and gc could then free those images; if its disks are gone for good, add --force",
-				ErrRefused, who, strings.Join(host.Images, ", "))
-		}
-		gone[id] = host.Version
-	}
-	if len(latest) > 0 && len(gone) == 0 {
-		return nil, fmt.Errorf("%w: host %s is up, and only a host that is down can be forgotten", ErrRefused, who)
-	}
-	return gone, nil
 }

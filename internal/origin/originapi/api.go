@@ -1,5 +1,5 @@
-// Package originapi is the origins' control API: its messages, and the client that nodes,
-// publishers and other origins use. Pieces for guests travel over package link instead.
+// Package originapi has the messages of the origins' control API. Package originclient makes the calls.
+// Pieces for guests travel over package link instead.
 package originapi
 
 import (
@@ -41,16 +41,6 @@ const (
 	PathHandIn  = "/handin"  // Boot
 	PathLearn   = "/learn"   // profile.Report -> Lesson
 )
-
-// Image is a published image and its prefetch plan.
-type Image struct {
-	store.Record
-	Plan piece.Ref `json:"plan"` // zero if there is none
-	Tag  string    `json:"-"`    // the tag that led to it, if any
-	// Unsure means that no origin could confirm the name, so it may have been removed, and any Tag may have moved.
-	// Only Recall gives a tag so.
-	Unsure bool `json:"-"`
-}
 
 // Query asks one origin for an image.
 type Query struct {
@@ -319,4 +309,9 @@ func (vm VM) Age() string {
 		return "-"
 	}
 	return time.Since(vm.Attached).Round(time.Second).String()
+}
+
+// Seconds reports whether an answer has the same image as another, or is from a second address of the same process.
+func (a Answer) Seconds(other Answer) bool {
+	return a.AlwaysAlone && (a.Record.SameImage(other.Record) || a.Run != "" && a.Run == other.Run)
 }

@@ -27,8 +27,6 @@ var (
 	ErrNowhere = fmt.Errorf("%w", ErrNotFound)
 	// ErrUnknown means that a change may have been made. Any other failure of a change means that it never will be.
 	ErrUnknown = errors.New("the outcome is unknown")
-	// ErrSilent marks the failure of a call that nothing answered.
-	ErrSilent = errors.New("no answer")
 )
 
 var statuses = []struct {
@@ -54,17 +52,17 @@ type errorBody struct {
 	Nowhere bool   `json:"nowhere,omitempty"`
 }
 
-// remoteError has an origin's words and a local identity.
-type remoteError struct {
+// RemoteError has an origin's words and a local identity.
+type RemoteError struct {
 	message string
 	kind    error
 }
 
-func (e remoteError) Error() string { return e.message }
-func (e remoteError) Unwrap() error { return e.kind }
+func (e RemoteError) Error() string { return e.message }
+func (e RemoteError) Unwrap() error { return e.kind }
 
 // Is goes by words that every release has used, since that refusal has no status of its own.
-func (e remoteError) Is(target error) bool {
+func (e RemoteError) Is(target error) bool {
 	return target == ErrOtherRelease && strings.Contains(e.message, "of the control protocol, and this program version")
 }
 
@@ -87,7 +85,8 @@ func statusOf(err error) int {
 	return http.StatusInternalServerError
 }
 
-func readError(response *http.Response) error {
+// ReadError is the inverse of WriteError.
+func ReadError(response *http.Response) error {
 	text, cut := io.ReadAll(io.LimitReader(response.Body, 64<<10))
 	if cut != nil { // as when the origin stops
 		return retry.Later(fmt.Errorf("the reply %q broke off: %w", response.Status, cut))
@@ -96,7 +95,7 @@ func readError(response *http.Response) error {
 	if json.Unmarshal(text, &body) != nil || body.Error == "" {
 		return fmt.Errorf("unexpected reply %q", response.Status)
 	}
-	err := remoteError{message: body.Error}
+	err := RemoteError{message: body.Error}
 	if response.StatusCode == http.StatusServiceUnavailable {
 		return retry.Later(err)
 	}
@@ -109,12 +108,4 @@ func readError(response *http.Response) error {
 		err.kind = ErrNowhere
 	}
 	return err
-}
-
-// failureKind is the same for failures that one log line covers.
-func failureKind(err error) string {
-	if retry.Worthwhile(err) {
-		return "unreachable"
-	}
-	return err.Error()
 }

@@ -1,7 +1,6 @@
 package originapi
 
 import (
-	"context"
 	"time"
 
 	"swarmboot/internal/image/profile"
@@ -11,21 +10,4 @@ import (
 type Lesson struct {
 	profile.News
 	Pause time.Duration `json:"pause_ns"` // before the host's next report
-}
-
-// Learn trades a report for news of an image's live profile. All hosts try the origins in the same order, so their reports meet.
-func (c *Client) Learn(ctx context.Context, report profile.Report) (profile.News, time.Duration, error) {
-	err := ErrSilent
-	for i := range c.origins {
-		origin := c.origins[(int(report.Digest[0])+i)%len(c.origins)]
-		if !c.present(origin) {
-			continue
-		}
-		var lesson Lesson
-		lesson, err = ask[Lesson](ctx, c, origin, PathLearn, report)
-		if err == nil {
-			return lesson.News, lesson.Pause, nil
-		}
-	}
-	return profile.News{}, 0, err
 }

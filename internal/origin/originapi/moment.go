@@ -1,10 +1,6 @@
 package originapi
 
 import (
-	"context"
-	"maps"
-	"slices"
-
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/platform/keys"
 )
@@ -16,11 +12,4 @@ const PathMoment = "/moment"
 type Moment struct {
 	Receipts    []catalog.Receipt // one from each member that answered
 	Revocations []keys.Revocation
-}
-
-// Moment fails unless a majority of the members is up.
-func (c *Client) Moment(ctx context.Context) (Moment, error) {
-	c.LearnRevocations(ctx)
-	receipts, err := askAny[catalog.Receipt](ctx, c, PathMoment, nil, grace{})
-	return Moment{slices.Collect(maps.Values(receipts)), c.ring.Revocations()}, err
 }

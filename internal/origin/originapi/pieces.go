@@ -31,8 +31,9 @@ func AppendPiece(data []byte, name piece.Name, stored []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(append(data, name[:]...), uint32(len(stored))), stored...)
 }
 
-// readPiece reads one piece of a stream into buf, without verifying it. It returns io.EOF only between pieces.
-func readPiece(r io.Reader, buf *[piece.MaxStored]byte) (name piece.Name, stored []byte, err error) {
+// ReadPiece reads one piece of a stream into buf, without verifying it. It returns io.EOF only between pieces.
+// ReadPiece is the inverse of AppendPiece.
+func ReadPiece(r io.Reader, buf *[piece.MaxStored]byte) (name piece.Name, stored []byte, err error) {
 	header := buf[:PieceHeader]
 	if _, err := io.ReadFull(r, header); err != nil {
 		return name, nil, err
@@ -80,7 +81,7 @@ var verifyBatches = sync.Pool{New: func() any { return new(verifyBatch) }}
 func (s *verifyBatch) fill(stream io.Reader) (size int, err error) {
 	s.names, s.pieces = s.names[:0], s.pieces[:0]
 	for size < verifyBatchBytes {
-		name, stored, err := readPiece(stream, (*[piece.MaxStored]byte)(s.data[size:]))
+		name, stored, err := ReadPiece(stream, (*[piece.MaxStored]byte)(s.data[size:]))
 		if err != nil {
 			return size, err
 		}

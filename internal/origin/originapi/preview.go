@@ -23,8 +23,9 @@ type Showing struct {
 	Upload   string   `json:"upload,omitempty"`
 }
 
-// path is where an upload with this showing goes.
-func (s Showing) path(base string) string {
+// Path is where an upload with this showing goes.
+// Path adds the showing to the path of a request.
+func (s Showing) Path(base string) string {
 	return base + "?" + url.Values{"for": {string(s.Audience)}, "id": {s.Upload}}.Encode()
 }
 

@@ -1,4 +1,4 @@
-package originapi
+package originclient
 
 import (
 	"cmp"
@@ -10,14 +10,8 @@ import (
 	"time"
 
 	"swarmboot/internal/origin/catalog"
-	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/retry"
-)
-
-// The paths with which every command that changes the farm begins.
-const (
-	PathIdentify = "/identify" // Purpose -> Identity
-	PathMeet     = "/meet"     // Occasion -> catalog.Summary, once a majority has confirmed it; fails if a change would
 )
 
 const (
@@ -27,33 +21,13 @@ const (
 	joinTimeout = 3 * time.Second
 )
 
-// Purpose is what an origin must know of a command before it begins.
-type Purpose struct {
-	// Freeing lets the log spend the store's whole reserve for a while, since the command leads to room on a full disk.
-	Freeing bool `json:"freeing,omitempty"`
-}
-
-// Identity is who answers at an address.
-type Identity struct {
-	Run     string         `json:"run"`            // new for each process
-	Self    string         `json:"self,omitempty"` // its address among the members
-	Farm    catalog.FarmID `json:"farm,omitempty"`
-	Witness bool           `json:"witness,omitempty"`
-	Origins int            `json:"origins,omitempty"` // how many its farm has
-	Waking  bool           `json:"waking,omitempty"`  // it has yet to enter a log, and so makes no change
-	// ShutOut has the revocations of keys that members have used. A command keeps none, and must not send images to such an origin.
-	ShutOut []keys.Revocation `json:"shut_out,omitempty"`
-	// Restored is the time of the backup that its log is from, until another member or the operator vouches for that.
-	Restored time.Time `json:"restored,omitzero"`
-}
-
 // A Quorum is the origins that answered a command.
 type Quorum struct {
-	*Client                     // has only those
-	who     map[string]Identity // by address
-	named   []string            // every address that the operator gave
-	least   int                 // how many the command needs; 0 = every origin
-	refusal error               // of an origin that runs and takes no part, such as one of another release
+	*Client                               // has only those
+	who     map[string]originapi.Identity // by address
+	named   []string                      // every address that the operator gave
+	least   int                           // how many the command needs; 0 = every origin
+	refusal error                         // of an origin that runs and takes no part, such as one of another release
 }
 
 // Expect adds addresses that the operator has given for the farm's origins, and that this client does not call.
@@ -61,24 +35,24 @@ type Quorum struct {
 func (c *Client) Expect(origins []string) { c.expected = origins }
 
 // convene finds the origins that answer, and fails if they are fewer than least. With 0 it needs all.
-func (c *Client) convene(ctx context.Context, least int, purpose Purpose) (Quorum, error) {
-	path := PathIdentify
+func (c *Client) convene(ctx context.Context, least int, purpose originapi.Purpose) (Quorum, error) {
+	path := originapi.PathIdentify
 	if least > 0 {
-		path += "?" + Optional
+		path += "?" + originapi.Optional
 	}
-	who, err := sortOut(gather(ctx, c, path, purpose, cmp.Or(least, len(c.origins)), func(Identity) grace { return grace{Duration: quorumGrace} }))
+	who, err := sortOut(gather(ctx, c, path, purpose, cmp.Or(least, len(c.origins)), func(originapi.Identity) grace { return grace{Duration: quorumGrace} }))
 	for _, origin := range c.origins {
 		if shutOut := who[origin].ShutOut; len(shutOut) > 0 && len(c.ring.LearnQuietly(shutOut)) > 0 {
 			return c.convene(ctx, least, purpose) // now without any origin that has such a key
 		} else if who[origin].Witness {
-			return Quorum{}, fmt.Errorf("%w: %s is a witness, which belongs only in --peers", ErrRefused, origin)
+			return Quorum{}, fmt.Errorf("%w: %s is a witness, which belongs only in --peers", originapi.ErrRefused, origin)
 		}
 	}
 	if err != nil && (least == 0 || len(who) < least) {
 		return Quorum{}, err
 	}
 	q := Quorum{c.only(who), who, slices.Concat(c.origins, c.expected), least, nil}
-	if errors.Is(err, ErrRefused) {
+	if errors.Is(err, originapi.ErrRefused) {
 		q.refusal = errors.New(err.Error())
 	}
 	q.optional = least > 0
@@ -107,7 +81,7 @@ func (q Quorum) Apart(ctx context.Context) *Client {
 func (q Quorum) checkUnbalanced(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, quorumGrace)
 	defer cancel()
-	again, _ := askEach[Identity](ctx, q.Apart(ctx), PathIdentify, Purpose{}) // the command itself meets any failure
+	again, _ := askEach[originapi.Identity](ctx, q.Apart(ctx), originapi.PathIdentify, originapi.Purpose{}) // the command itself meets any failure
 	for origin, who := range again {
 		if who.Run != q.who[origin].Run {
 			return retry.Later(fmt.Errorf("origin %s has just restarted, or its address leads to several origins: give each its own, with no load balancer", origin))
@@ -117,7 +91,7 @@ func (q Quorum) checkUnbalanced(ctx context.Context) error {
 }
 
 // only returns a view of a client that has some of its origins. It needs no Close.
-func (c *Client) only(origins map[string]Identity) *Client {
+func (c *Client) only(origins map[string]originapi.Identity) *Client {
 	some := slices.DeleteFunc(c.Origins(), func(origin string) bool { return origins[origin].Run == "" })
 	return &Client{origins: some, ring: c.ring, transport: c.transport, optional: c.optional, life: c.life}
 }
@@ -128,7 +102,7 @@ func (q Quorum) Has(origin string) bool { return q.who[origin].Run != "" }
 // Without returns the quorum of a command that treats some origins as silent.
 func (q Quorum) Without(origins map[string]bool) Quorum {
 	q.who = maps.Clone(q.who)
-	maps.DeleteFunc(q.who, func(origin string, _ Identity) bool { return origins[origin] })
+	maps.DeleteFunc(q.who, func(origin string, _ originapi.Identity) bool { return origins[origin] })
 	q.Client = q.only(q.who)
 	return q
 }
@@ -148,16 +122,10 @@ type Meeting struct {
 	Origin string
 }
 
-// An Occasion says why a command meets the farm.
-type Occasion struct {
-	// Preliminary means that the command will meet it again before any change. So origins that have just started need not wait for their hosts.
-	Preliminary bool `json:"preliminary,omitempty"`
-}
-
 // meet fails unless the farm can make a change now, and the command's origins are its own.
-func (q Quorum) meet(ctx context.Context, occasion Occasion) (Meeting, error) {
+func (q Quorum) meet(ctx context.Context, occasion originapi.Occasion) (Meeting, error) {
 	for began := time.Now(); ; {
-		summaries, err := askAny[catalog.Summary](ctx, q.Client, PathMeet, occasion, grace{})
+		summaries, err := askAny[catalog.Summary](ctx, q.Client, originapi.PathMeet, occasion, grace{})
 		if err != nil {
 			return Meeting{}, errors.Join(q.refusal, err)
 		}
@@ -167,7 +135,7 @@ func (q Quorum) meet(ctx context.Context, occasion Occasion) (Meeting, error) {
 		if !errors.Is(err, errStranger) || time.Since(began) > joinTimeout || !retry.Sleep(ctx, 50*time.Millisecond) {
 			return m, err
 		}
-		now, _ := askEach[Identity](ctx, q.Client, PathIdentify, Purpose{}) // one that fails stays as it was
+		now, _ := askEach[originapi.Identity](ctx, q.Client, originapi.PathIdentify, originapi.Purpose{}) // one that fails stays as it was
 		for origin, who := range now {
 			if who.Run == q.who[origin].Run {
 				q.who[origin] = who
@@ -183,7 +151,7 @@ func (q Quorum) leadsToMember(ctx context.Context, m Meeting, addr string) bool 
 	}
 	ctx, cancel := context.WithTimeout(ctx, quorumGrace)
 	defer cancel()
-	who, err := call[Identity](ctx, q.Client, addr, PathIdentify, Purpose{})
+	who, err := call[originapi.Identity](ctx, q.Client, addr, originapi.PathIdentify, originapi.Purpose{})
 	return err == nil && m.Members[who.Self].Run == who.Run
 }
 

@@ -1,10 +1,11 @@
-package originapi
+package originclient
 
 import (
 	"context"
 	"sync"
 
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -22,9 +23,9 @@ func (c *Client) Await(ctx context.Context, ref catalog.Ref, absent func()) {
 	var all sync.WaitGroup
 	for _, origin := range c.origins {
 		all.Go(func() {
-			err := poll(ctx, c, origin, PathAwait, ref, hear)
+			err := poll(ctx, c, origin, originapi.PathAwait, ref, hear)
 			for backoff := checkInBackoff(0); retry.Worthwhile(err) && retry.Sleep(ctx, backoff.Next()); {
-				err = poll(ctx, c, origin, PathAwait, ref, hear)
+				err = poll(ctx, c, origin, originapi.PathAwait, ref, hear)
 			}
 			if err == nil {
 				found()

@@ -1,4 +1,4 @@
-package originapi
+package originclient
 
 import (
 	"bytes"
@@ -10,14 +10,13 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/url"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
 
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/gate"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
@@ -56,29 +55,14 @@ type Client struct {
 	stragglers sync.WaitGroup // calls that may outlive their caller
 }
 
-// CheckAddress reports whether addr has the form host:port.
-func CheckAddress(addr string) error {
-	parsed, err := url.Parse("https://" + addr)
-	if err != nil || parsed.Host != addr || parsed.Hostname() == "" || !isPort(parsed.Port()) ||
-		len(addr) > 260 || strings.Contains(addr, ",") {
-		return fmt.Errorf("%.80q is not an address: want HOST:PORT", addr)
-	}
-	return nil
-}
-
-func isPort(text string) bool {
-	port, err := strconv.ParseUint(text, 10, 16)
-	return err == nil && port > 0
-}
-
 // NewClient returns a client that acts in a role. It connects when first used.
 func NewClient(origins []string, ring *keys.Ring, as keys.Role) (*Client, error) {
 	origins = slices.Compact(slices.Sorted(slices.Values(origins)))
-	if len(origins) == 0 || len(origins) > MaxOrigins {
-		return nil, fmt.Errorf("want 1 to %d origins, not %d", MaxOrigins, len(origins))
+	if len(origins) == 0 || len(origins) > originapi.MaxOrigins {
+		return nil, fmt.Errorf("want 1 to %d origins, not %d", originapi.MaxOrigins, len(origins))
 	}
 	for _, origin := range origins {
-		if err := CheckAddress(origin); err != nil {
+		if err := originapi.CheckAddress(origin); err != nil {
 			return nil, fmt.Errorf("origin %w", err)
 		}
 	}
@@ -159,9 +143,9 @@ func (c *Client) post(ctx context.Context, origin, path string, body io.Reader) 
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set(HeaderVersion, Version)
+	request.Header.Set(originapi.HeaderVersion, originapi.Version)
 	if c.optional {
-		request.URL.RawQuery = strings.TrimPrefix(request.URL.RawQuery+"&"+Optional, "&")
+		request.URL.RawQuery = strings.TrimPrefix(request.URL.RawQuery+"&"+originapi.Optional, "&")
 	}
 	response, err := c.transport.RoundTrip(request)
 	if err != nil {
@@ -169,7 +153,7 @@ func (c *Client) post(ctx context.Context, origin, path string, body io.Reader) 
 	}
 	if response.StatusCode != http.StatusOK {
 		defer response.Body.Close()
-		return nil, fmt.Errorf("origin %s: %w", origin, readError(response))
+		return nil, fmt.Errorf("origin %s: %w", origin, originapi.ReadError(response))
 	}
 	return response.Body, nil
 }
@@ -213,7 +197,7 @@ func call[Reply any](ctx context.Context, c *Client, origin, path string, reques
 		return reply, err
 	}
 	defer body.Close()
-	if err := json.NewDecoder(io.LimitReader(body, MaxReply)).Decode(&reply); err != nil {
+	if err := json.NewDecoder(io.LimitReader(body, originapi.MaxReply)).Decode(&reply); err != nil {
 		return reply, c.unreachable(origin, err)
 	}
 	return reply, nil

@@ -1,4 +1,4 @@
-package originapi
+package originclient
 
 import (
 	"cmp"
@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -22,7 +23,7 @@ type Tagged struct {
 func (c *Client) Tag(ctx context.Context, t catalog.Tagging, least int) (Tagged, error) {
 	t.Answers = t.Back
 	deletes := t.Image.Name == "" && !t.Back
-	q, err := c.convene(ctx, cmp.Or(least, 1), Purpose{Freeing: deletes}) // a tag keeps its image from rm
+	q, err := c.convene(ctx, cmp.Or(least, 1), originapi.Purpose{Freeing: deletes}) // a tag keeps its image from rm
 	if err != nil {
 		return Tagged{}, err
 	}
@@ -61,7 +62,7 @@ func (q Quorum) countCopies(ctx context.Context, image string, least int) int {
 	return copies
 }
 
-func holders(all Overview, name string) (count int, listed bool) {
+func holders(all originapi.Overview, name string) (count int, listed bool) {
 	for _, image := range all.Images {
 		if image.Name == name && !image.Removed {
 			return len(image.Origins), true
@@ -79,7 +80,7 @@ func tooFewCopies(image string, copies, least int) error {
 func (c *Client) Acknowledge(ctx context.Context, tag string) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	if q, err := c.convene(ctx, 1, Purpose{}); err == nil {
+	if q, err := c.convene(ctx, 1, originapi.Purpose{}); err == nil {
 		_, _ = q.change(ctx, catalog.Command{Answered: tag}, nil)
 	}
 }

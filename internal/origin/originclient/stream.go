@@ -1,4 +1,4 @@
-package originapi
+package originclient
 
 import (
 	"cmp"
@@ -11,6 +11,7 @@ import (
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/originapi"
 )
 
 // A Stream carries pieces to one origin. That origin decodes them, so the sender need only compare tallies.
@@ -25,13 +26,13 @@ type Stream struct {
 }
 
 // OpenStream starts a request to PathUpload or PathRelay that lasts until the stream is closed or ctx ends. If it fails, it calls fail.
-func (c *Client) OpenStream(ctx context.Context, origin, path string, showing Showing, fail func(error)) *Stream {
+func (c *Client) OpenStream(ctx context.Context, origin, path string, showing originapi.Showing, fail func(error)) *Stream {
 	body, pipe := io.Pipe()
 	s := &Stream{PipeWriter: pipe, ended: make(chan struct{})}
 	context.AfterFunc(ctx, func() { body.Close() })
 	go func() {
 		defer close(s.ended)
-		s.heard, s.err = c.postPieces(ctx, origin, showing.path(path), body)
+		s.heard, s.err = c.postPieces(ctx, origin, showing.Path(path), body)
 		if s.err != nil {
 			fail(s.err)
 		}
@@ -65,13 +66,13 @@ func (s *Stream) Wait() error {
 
 // RelayPieces passes a stream of pieces on to each peer's only origin, while keep stores it here.
 // It succeeds only if all hold the pieces durably, and each has checked them for itself.
-func RelayPieces(ctx context.Context, peers []*Client, showing Showing, pieces io.Reader,
+func RelayPieces(ctx context.Context, peers []*Client, showing originapi.Showing, pieces io.Reader,
 	keep func(io.Reader) (tally uint64, err error)) (uint64, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	streams := make([]*Stream, len(peers))
 	for i, peer := range peers {
-		streams[i] = peer.OpenStream(ctx, peer.origins[0], PathUpload, showing, cancel)
+		streams[i] = peer.OpenStream(ctx, peer.origins[0], originapi.PathUpload, showing, cancel)
 		pieces = io.TeeReader(pieces, streams[i])
 	}
 	tally, err := keep(pieces)

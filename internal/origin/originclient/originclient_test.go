@@ -1,4 +1,4 @@
-package originapi
+package originclient
 
 import (
 	"bytes"
@@ -12,6 +12,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/swarm/grid"
 )
@@ -33,20 +34,20 @@ func TestMerge(t *testing.T) {
 	m := newMerger(Follower{Self: grid.Member{Addr: "me"}, Known: members("a old"), OnRoster: func(r []grid.Member) { got = r }})
 	for _, step := range []struct {
 		why, origin string
-		update      *Update // nil: the connection breaks
-		want        string  // empty: no call
+		update      *originapi.Update // nil: the connection breaks
+		want        string            // empty: no call
 	}{
-		{"a young origin only adds", "1", &Update{Members: members("b -me")}, "a b me old"},
-		{"the second origin agrees", "2", &Update{Members: members("a b")}, ""},
-		{"up beats down", "1", &Update{Members: members("-b")}, ""},
-		{"down on both", "2", &Update{Members: members("-b")}, "a -b me old"},
-		{"a settled origin drops what none lists", "1", &Update{Settled: true}, "a -b me"},
-		{"gone from one", "1", &Update{Settled: true, Gone: []string{"b"}}, ""},
-		{"gone from both", "2", &Update{Gone: []string{"b"}}, "a me"},
+		{"a young origin only adds", "1", &originapi.Update{Members: members("b -me")}, "a b me old"},
+		{"the second origin agrees", "2", &originapi.Update{Members: members("a b")}, ""},
+		{"up beats down", "1", &originapi.Update{Members: members("-b")}, ""},
+		{"down on both", "2", &originapi.Update{Members: members("-b")}, "a -b me old"},
+		{"a settled origin drops what none lists", "1", &originapi.Update{Settled: true}, "a -b me"},
+		{"gone from one", "1", &originapi.Update{Settled: true, Gone: []string{"b"}}, ""},
+		{"gone from both", "2", &originapi.Update{Gone: []string{"b"}}, "a me"},
 		{"one origin is lost", "1", nil, ""},
 		{"both are lost", "2", nil, ""},
-		{"one restarts", "1", &Update{Members: members("c")}, "a c me"},
-		{"and settles", "1", &Update{Settled: true}, "c me"},
+		{"one restarts", "1", &originapi.Update{Members: members("c")}, "a c me"},
+		{"and settles", "1", &originapi.Update{Settled: true}, "c me"},
 	} {
 		if got = nil; step.update == nil {
 			m.lose(step.origin)
@@ -60,15 +61,15 @@ func TestMerge(t *testing.T) {
 }
 
 func TestChoose(t *testing.T) {
-	found := func(digest, plan byte) outcome[Answer] {
-		return outcome[Answer]{reply: Answer{Record: store.Record{Digest: piece.Name{digest}}, Plan: piece.Ref{Name: piece.Name{plan}}}}
+	found := func(digest, plan byte) outcome[originapi.Answer] {
+		return outcome[originapi.Answer]{reply: originapi.Answer{Record: store.Record{Digest: piece.Name{digest}}, Plan: piece.Ref{Name: piece.Name{plan}}}}
 	}
 	unconfirmed := found(2, 9)
 	unconfirmed.reply.Unconfirmed = true
-	absent, removed := outcome[Answer]{err: ErrNotFound}, outcome[Answer]{err: ErrRemoved}
-	dead := outcome[Answer]{err: retry.Later(errors.New("dead"))}
+	absent, removed := outcome[originapi.Answer]{err: originapi.ErrNotFound}, outcome[originapi.Answer]{err: originapi.ErrRemoved}
+	dead := outcome[originapi.Answer]{err: retry.Later(errors.New("dead"))}
 	for _, c := range []struct {
-		first, second outcome[Answer]
+		first, second outcome[originapi.Answer]
 		want          string
 	}{
 		{found(1, 7), found(1, 8), "plan 7"},
@@ -83,9 +84,9 @@ func TestChoose(t *testing.T) {
 		{absent, absent, "not found"},
 		{absent, dead, "retry"},
 	} {
-		answer, err := choose("rc", []outcome[Answer]{c.first, c.second})
+		answer, err := choose("rc", []outcome[originapi.Answer]{c.first, c.second})
 		got := fmt.Sprint("plan ", answer.Plan.Name[0])
-		if retry.Worthwhile(err) && !errors.Is(err, ErrNotFound) {
+		if retry.Worthwhile(err) && !errors.Is(err, originapi.ErrNotFound) {
 			got = "retry"
 		} else if err != nil {
 			got = err.Error()
@@ -98,21 +99,11 @@ func TestChoose(t *testing.T) {
 
 // An origin that has just started does not know its own address yet. The command must ask again, and not advise to forget it.
 func TestAnOriginThatIsStillWakingIsNotTakenForAMissingOne(t *testing.T) {
-	q := Quorum{Client: &Client{origins: []string{"a", "b"}}, who: map[string]Identity{"a": {Run: "1"}, "b": {Run: "2", Self: "b"}}}
+	q := Quorum{Client: &Client{origins: []string{"a", "b"}}, who: map[string]originapi.Identity{"a": {Run: "1"}, "b": {Run: "2", Self: "b"}}}
 	m := Meeting{catalog.Summary{Farm: "f", Members: map[string]catalog.Member{"a": {Run: "1"}, "b": {Run: "2"}}}, "a"}
 	if err := q.checkMembers(t.Context(), m); !errors.Is(err, errStranger) {
 		t.Errorf("got %v", err)
 	}
-}
-
-func FuzzReadPiece(f *testing.F) {
-	f.Add(AppendPiece(nil, piece.Name{1}, []byte("stored")))
-	buf := new([piece.MaxStored]byte)
-	f.Fuzz(func(t *testing.T, data []byte) {
-		if name, stored, err := readPiece(bytes.NewReader(data), buf); err == nil && !bytes.HasPrefix(data, AppendPiece(nil, name, stored)) {
-			t.Fatal("the piece is not what was sent")
-		}
-	})
 }
 
 func FuzzUpdates(f *testing.F) {
@@ -120,8 +111,8 @@ func FuzzUpdates(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		self := grid.Member{Addr: "me"}
 		m := newMerger(Follower{Self: self})
-		for messages := ReadMessages(bytes.NewReader(data), 1<<16); ; {
-			var update Update
+		for messages := originapi.ReadMessages(bytes.NewReader(data), 1<<16); ; {
+			var update originapi.Update
 			if messages.Next(&update) != nil {
 				return
 			}

@@ -1,15 +1,17 @@
-package originapi
+package originclient
 
 import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"swarmboot/internal/origin/originapi"
 )
 
 func TestADetachedVMIsRepeatedUntilOneCheckInHasCarriedItLongEnough(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var told receipts
-		report := Report{Detached: []VM{{Withdrawn: time.Now()}}}
+		var told heardReports
+		report := originapi.Report{Detached: []originapi.VM{{Withdrawn: time.Now()}}}
 		for _, checkIn := range []struct{ periods, left int }{{repeats - 1, 1}, {repeats, 1}, {repeats + 1, 0}, {1, 0}} {
 			time.Sleep(time.Hour)
 			told.checkedIn()

@@ -1,4 +1,4 @@
-package originapi
+package originclient
 
 import (
 	"cmp"
@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -120,7 +121,9 @@ func askInTurn[Reply any](ctx context.Context, c *Client, origins []string, path
 }
 
 // isVerdict reports whether an error stands whatever the other origins say.
-func isVerdict(err error) bool { return errors.Is(err, ErrRemoved) || errors.Is(err, ErrNowhere) }
+func isVerdict(err error) bool {
+	return errors.Is(err, originapi.ErrRemoved) || errors.Is(err, originapi.ErrNowhere)
+}
 
 func (c *Client) present(origin string) bool {
 	_, absent := c.absent.Load(origin)

@@ -1,4 +1,4 @@
-package originapi
+package originclient
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
 )
 
 // copyPieces is how many pieces one request asks for: about commitBytes of them.
@@ -28,7 +29,7 @@ func (c *Client) Repair(ctx context.Context, st *store.Store, damage store.Damag
 		all, silent := c.List(ctx)
 		record = all.Kept(damage.Name)
 		if record.Name == "" {
-			if _, err := c.Resolve(ctx, catalog.Ref{Name: damage.Name}); errors.Is(err, ErrRemoved) && all.Answered > 0 {
+			if _, err := c.Resolve(ctx, catalog.Ref{Name: damage.Name}); errors.Is(err, originapi.ErrRemoved) && all.Answered > 0 {
 				return err
 			}
 			return errors.Join(errors.New("the origins have 0 versions of its record"), silent)
@@ -47,7 +48,7 @@ func (c *Client) Released(ctx context.Context, name string, digest piece.Name, s
 		return false
 	}
 	_, err := c.Resolve(ctx, catalog.Ref{Name: name})
-	return errors.Is(err, ErrRemoved)
+	return errors.Is(err, originapi.ErrRemoved)
 }
 
 // copyUntilWhole goes in rounds, since each index page that arrives reveals more pieces.
@@ -92,12 +93,12 @@ func (c *Client) copyBatch(ctx context.Context, origin string, st *store.Store, 
 	defer release()
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
-	body, err := c.postJSON(ctx, origin, PathPieces, names)
+	body, err := c.postJSON(ctx, origin, originapi.PathPieces, names)
 	if err != nil {
 		return err
 	}
 	defer body.Close()
-	if _, err := StorePieces(st, body, nil); err != nil {
+	if _, err := originapi.StorePieces(st, body, nil); err != nil {
 		return c.unreachable(origin, err)
 	}
 	return nil

@@ -1,4 +1,4 @@
-package originapi
+package originclient
 
 import (
 	"maps"
@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/swarm/grid"
 )
 
@@ -23,12 +24,12 @@ type merger struct {
 	follower Follower
 
 	mu     sync.Mutex
-	views  map[string]*view // by origin
-	roster []grid.Member    // sorted by address
-	sums   *RosterSums      // of the roster; nil until they are needed again
-	storm  bool             // any origin says that one is on
-	told   bool             // OnRoster has been called
-	images []store.Record   // nil until an origin has spoken
+	views  map[string]*view      // by origin
+	roster []grid.Member         // sorted by address
+	sums   *originapi.RosterSums // of the roster; nil until they are needed again
+	storm  bool                  // any origin says that one is on
+	told   bool                  // OnRoster has been called
+	images []store.Record        // nil until an origin has spoken
 }
 
 func newMerger(f Follower) *merger {
@@ -41,16 +42,16 @@ func newMerger(f Follower) *merger {
 }
 
 // summed returns a copy of the roster, and its checksums.
-func (m *merger) summed() ([]grid.Member, RosterSums) {
+func (m *merger) summed() ([]grid.Member, originapi.RosterSums) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.sums == nil {
-		m.sums = new(SumRoster(m.roster))
+		m.sums = new(originapi.SumRoster(m.roster))
 	}
 	return slices.Clone(m.roster), *m.sums
 }
 
-func (m *merger) apply(origin string, u Update) {
+func (m *merger) apply(origin string, u originapi.Update) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	v := m.views[origin]

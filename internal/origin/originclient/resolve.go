@@ -1,4 +1,4 @@
-package originapi
+package originclient
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/profile"
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -33,12 +34,12 @@ func (c *Client) Resolve(ctx context.Context, ref catalog.Ref) (Image, error) {
 	if err := c.checkKeys(ctx); err != nil {
 		return Image{}, err
 	}
-	query := Query{Name: ref.Name}
+	query := originapi.Query{Name: ref.Name}
 	var before catalog.Pointer
 	if c.ledger != nil {
 		query.By, before = new(c.ledger.Statement()), c.ledger.Pointer(ref.Name)
 	}
-	outcomes, err := gather(ctx, c, PathResolve, query, 1, func(first Answer) grace {
+	outcomes, err := gather(ctx, c, originapi.PathResolve, query, 1, func(first originapi.Answer) grace {
 		if first.Unconfirmed || first.AlwaysAlone {
 			return grace{confirmGrace, true}
 		}
@@ -49,7 +50,7 @@ func (c *Client) Resolve(ctx context.Context, ref catalog.Ref) (Image, error) {
 	}
 	c.doubtLoneAnswers(ref.Name, outcomes)
 	image, err := choose(ref.Name, outcomes)
-	if c.ledger != nil && (image.Tag != "" || errors.Is(err, ErrNotFound)) {
+	if c.ledger != nil && (image.Tag != "" || errors.Is(err, originapi.ErrNotFound)) {
 		c.ledger.Confirm(before, image.Record)
 	}
 	if err != nil {
@@ -66,7 +67,7 @@ func (c *Client) Resolve(ctx context.Context, ref catalog.Ref) (Image, error) {
 
 // explainRemoval makes an error worth retrying if a tag led to an image that has been removed since. A tag keeps its image from removal.
 func (image Image) explainRemoval(err error) error {
-	if image.Tag != "" && errors.Is(err, ErrRemoved) {
+	if image.Tag != "" && errors.Is(err, originapi.ErrRemoved) {
 		return retry.Later(fmt.Errorf("tag %s has moved on from %s, which has been removed", image.Tag, image.Name))
 	}
 	return err
@@ -75,7 +76,7 @@ func (image Image) explainRemoval(err error) error {
 // Recall is Resolve from the host's memory. The caller decides whether a tag as it was last known will do.
 func (c *Client) Recall(ref catalog.Ref) (image Image, err error) {
 	image.Record, err = c.ledger.LastKnown(ref.Name)
-	if errors.Is(err, ErrNotFound) { // Only the origins can say that an image does not exist.
+	if errors.Is(err, originapi.ErrNotFound) { // Only the origins can say that an image does not exist.
 		return image, retry.Later(fmt.Errorf("this host no longer knows %s", ref.Name))
 	} else if err != nil {
 		return image, err
@@ -113,7 +114,7 @@ func (c *Client) take(ref catalog.Ref, image Image) error {
 func (c *Client) Gone(ctx context.Context, digest piece.Name) bool {
 	ctx, cancel := context.WithTimeout(ctx, confirmGrace)
 	defer cancel()
-	gone, err := each[bool](ctx, c, PathGone, digest)
+	gone, err := each[bool](ctx, c, originapi.PathGone, digest)
 	return err == nil && !slices.Contains(slices.Collect(maps.Values(gone)), false)
 }
 
@@ -126,27 +127,27 @@ func (c *Client) Release(image Image) {
 
 // choose makes one image of the origins' answers, with the first plan that any has for it. Every confirmed answer was true at
 // some moment of the lookup, so any will do.
-func choose(name string, outcomes []outcome[Answer]) (image Image, err error) {
-	var answers []Answer
+func choose(name string, outcomes []outcome[originapi.Answer]) (image Image, err error) {
+	var answers []originapi.Answer
 	var failures []error
 	for _, o := range outcomes {
 		switch {
 		case o.err == nil:
 			answers = append(answers, o.reply)
-		case errors.Is(o.err, ErrNowhere):
-			return image, fmt.Errorf("image %q: %w", name, ErrNotFound)
+		case errors.Is(o.err, originapi.ErrNowhere):
+			return image, fmt.Errorf("image %q: %w", name, originapi.ErrNotFound)
 		case isVerdict(o.err):
 			return image, o.err
-		case !errors.Is(o.err, ErrNotFound):
+		case !errors.Is(o.err, originapi.ErrNotFound):
 			failures = append(failures, o.err)
 		}
 	}
 	if len(answers) == 0 && len(failures) == 0 {
-		return image, fmt.Errorf("image %q: %w", name, ErrNotFound)
+		return image, fmt.Errorf("image %q: %w", name, originapi.ErrNotFound)
 	} else if len(answers) == 0 {
 		return image, fmt.Errorf("cannot look up image %q: %w", name, errors.Join(failures...))
 	}
-	best := answers[max(0, slices.IndexFunc(answers, func(a Answer) bool { return !a.Unconfirmed }))]
+	best := answers[max(0, slices.IndexFunc(answers, func(a originapi.Answer) bool { return !a.Unconfirmed }))]
 	image = Image{Record: best.Record, Unsure: best.Unconfirmed}
 	if image.Name != name {
 		image.Tag = name
@@ -167,7 +168,7 @@ func (c *Client) HandIn(ctx context.Context, digest piece.Name, bootID string, b
 	if err != nil {
 		return err
 	}
-	if _, err := askAny[struct{}](ctx, c, PathHandIn, Boot{digest, bootID, data}, grace{Duration: handInGrace}); err != nil {
+	if _, err := askAny[struct{}](ctx, c, originapi.PathHandIn, originapi.Boot{Digest: digest, ID: bootID, Data: data}, grace{Duration: handInGrace}); err != nil {
 		return fmt.Errorf("handing in a profile: %w", err)
 	}
 	return nil

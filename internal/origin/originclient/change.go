@@ -1,4 +1,4 @@
-package originapi
+package originclient
 
 import (
 	"context"
@@ -11,11 +11,9 @@ import (
 
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/retry"
 )
-
-// PathChange takes a catalog.Command, and answers with its catalog.Outcome once the log has it.
-const PathChange = "/change"
 
 const (
 	// lateTries outlasts a burst of other commands on the same tag.
@@ -33,10 +31,10 @@ const (
 // path gives the request's path for an origin, and may be nil.
 func (q Quorum) change(ctx context.Context, command catalog.Command, path func(origin string) string) (outcome catalog.Outcome, err error) {
 	if path == nil {
-		path = func(string) string { return PathChange }
+		path = func(string) string { return originapi.PathChange }
 	}
 	for range lateTries {
-		m, meetErr := q.meet(ctx, Occasion{})
+		m, meetErr := q.meet(ctx, originapi.Occasion{})
 		if meetErr != nil {
 			return outcome, meetErr
 		}
@@ -50,7 +48,7 @@ func (q Quorum) change(ctx context.Context, command catalog.Command, path func(o
 		if !errors.Is(err, catalog.ErrLate) || command.ID == "" {
 			return outcome, err
 		} else if command.Tag != nil && command.Tag.Back { // the log has forgotten this ID, and a new one could undo a second move
-			return outcome, retry.Later(fmt.Errorf("%w: see `swarmboot tags %s`", ErrUnknown, command.Tag.Tag))
+			return outcome, retry.Later(fmt.Errorf("%w: see `swarmboot tags %s`", originapi.ErrUnknown, command.Tag.Tag))
 		}
 	}
 	return outcome, retry.Later(err)
@@ -83,7 +81,7 @@ func (q Quorum) settle(ctx context.Context, first string, command catalog.Comman
 		if lost == nil {
 			return catalog.Outcome{}, failures
 		} else if time.Since(began) > settleTimeout || !retry.Sleep(ctx, settlePause) {
-			return catalog.Outcome{}, retry.Later(fmt.Errorf("%w, and the same command settles it: %s", ErrUnknown, lost.Error()))
+			return catalog.Outcome{}, retry.Later(fmt.Errorf("%w, and the same command settles it: %s", originapi.ErrUnknown, lost.Error()))
 		}
 	}
 }
@@ -124,7 +122,7 @@ func (q Quorum) sendAround(ctx context.Context, first, second string, path func(
 
 // leavesDoubt reports whether a change that failed in this way may have been made.
 func leavesDoubt(err error) bool {
-	return errors.Is(err, ErrUnknown) || !errors.As(err, new(remoteError))
+	return errors.Is(err, originapi.ErrUnknown) || !errors.As(err, new(originapi.RemoteError))
 }
 
 func (q Quorum) send(ctx context.Context, origin, path string, command catalog.Command) (catalog.Outcome, error) {

@@ -1,18 +1,21 @@
-package originapi
+package originclient
 
 import (
 	"fmt"
 	"slices"
 
+	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/retry"
 )
 
 // doubtLoneAnswers takes the confirmation from each answer that is AlwaysAlone, unless every origin that the client names seconds it.
 // See journal/bugs/X62-backup-from-lone-days-answers-alone.md.
-func (c *Client) doubtLoneAnswers(word string, outcomes []outcome[Answer]) {
+func (c *Client) doubtLoneAnswers(word string, outcomes []outcome[originapi.Answer]) {
 	for i, o := range outcomes {
 		unheard := slices.IndexFunc(c.origins, func(origin string) bool {
-			return !slices.ContainsFunc(outcomes, func(other outcome[Answer]) bool { return other.origin == origin && other.reply.seconds(o.reply) })
+			return !slices.ContainsFunc(outcomes, func(other outcome[originapi.Answer]) bool {
+				return other.origin == origin && other.reply.Seconds(o.reply)
+			})
 		})
 		if unheard < 0 || !o.reply.AlwaysAlone {
 			continue
@@ -23,9 +26,4 @@ func (c *Client) doubtLoneAnswers(word string, outcomes []outcome[Answer]) {
 				"give it every member in --peers or, if %[2]s is none, take that out of --origins", o.origin, c.origins[unheard]))
 		}
 	}
-}
-
-// seconds reports whether an answer has the same image as another, or is from a second address of the same process.
-func (a Answer) seconds(other Answer) bool {
-	return a.AlwaysAlone && (a.Record.SameImage(other.Record) || a.Run != "" && a.Run == other.Run)
 }

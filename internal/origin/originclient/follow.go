@@ -1,4 +1,4 @@
-package originapi
+package originclient
 
 import (
 	"cmp"
@@ -16,6 +16,7 @@ import (
 
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/swarm/grid"
 )
@@ -38,31 +39,31 @@ type Follower struct {
 	// Known is the roster from before a restart. It stands until an origin knows better.
 	Known []grid.Member
 	// Report is called about once a second for each origin, perhaps concurrently.
-	Report func() Report
+	Report func() originapi.Report
 	// Receipts may be nil.
-	Receipts Receipts
+	Receipts HeardTimes
 	// OnRoster receives each new roster, sorted by address, with Self always up. It may keep the slice.
 	OnRoster func([]grid.Member)
 	// OnImages receives the newest images, oldest first, when an origin first speaks and whenever they change.
 	OnImages func([]store.Record)
 	// OnOrder receives each WarmOrder, perhaps more than once and concurrently.
-	OnOrder func(WarmOrder)
+	OnOrder func(originapi.WarmOrder)
 	// OnPreview likewise receives each Preview.
-	OnPreview func(Preview)
+	OnPreview func(originapi.Preview)
 	// OnRevocation is called, perhaps concurrently, when the client's ring has learned of a revoked key.
 	OnRevocation func()
 	Identifies   bool // as in Hello
 	// OnStorm hears when a storm begins and ends.
 	OnStorm func(on bool)
 	// OnAsk answers an origin, perhaps concurrently. ctx ends with the check-in.
-	OnAsk   func(ctx context.Context, ask Ask) Reply
+	OnAsk   func(ctx context.Context, ask originapi.Ask) originapi.Reply
 	Log     *slog.Logger
 	StandIn StandIn // nil on a real host
 }
 
 // A StandIn keeps the roster in a host's place, so that one process can measure an origin with thousands of hosts.
 type StandIn interface {
-	Sums() RosterSums
+	Sums() originapi.RosterSums
 	// Skim takes the members out of a check-in's updates.
 	Skim(updates io.Reader) io.Reader
 }
@@ -111,7 +112,7 @@ func (f *following) keepLedger(ctx context.Context) {
 }
 
 func (f *following) follow(ctx context.Context, origin string) {
-	backoff, complaint, told := checkInBackoff(0), "", new(receipts)
+	backoff, complaint, told := checkInBackoff(0), "", new(heardReports)
 	if f.Receipts != nil {
 		told.heard, told.onHeard = f.Receipts.HeardBy(origin), func(before time.Time) { f.Receipts.NoteHeard(origin, before) }
 	}
@@ -154,15 +155,15 @@ func (f *following) follow(ctx context.Context, origin string) {
 	}
 }
 
-func (f *following) roster() ([]grid.Member, RosterSums) {
+func (f *following) roster() ([]grid.Member, originapi.RosterSums) {
 	if f.StandIn != nil {
 		return nil, f.StandIn.Sums()
 	}
 	return f.merged.summed()
 }
 
-func (f *following) hello(origin string, returning bool, sums RosterSums) Hello {
-	hello := Hello{Self: f.Self, Run: f.run, Caller: f.client.ledger.Statement(), Origins: f.client.origins, Roster: sums, Identifies: f.Identifies}
+func (f *following) hello(origin string, returning bool, sums originapi.RosterSums) originapi.Hello {
+	hello := originapi.Hello{Self: f.Self, Run: f.run, Caller: f.client.ledger.Statement(), Origins: f.client.origins, Roster: sums, Identifies: f.Identifies}
 	if f.Report != nil {
 		report := f.Report()
 		hello.Self.Drain, hello.Self.Mbit, hello.Self.Stock = report.Drain, report.Mbit, report.Stock
@@ -177,7 +178,7 @@ func (f *following) hello(origin string, returning bool, sums RosterSums) Hello 
 }
 
 // checkIn runs one check-in until it breaks.
-func (f *following) checkIn(ctx context.Context, origin string, returning bool, told *receipts, welcomed func()) error {
+func (f *following) checkIn(ctx context.Context, origin string, returning bool, told *heardReports, welcomed func()) error {
 	ledger := f.client.ledger
 	if err := ledger.ReadyToSpeak(); err != nil {
 		return err
@@ -196,25 +197,25 @@ func (f *following) checkIn(ctx context.Context, origin string, returning bool, 
 	outgoing, pulses := io.Pipe()
 	context.AfterFunc(ctx, func() { outgoing.Close() })
 	sender.Go(func() { _ = json.NewEncoder(pulses).Encode(hello) }) // the request reports any failure
-	body, err := f.client.post(ctx, origin, PathCheckIn, outgoing)
-	if errors.Is(err, ErrCloned) {
+	body, err := f.client.post(ctx, origin, originapi.PathCheckIn, outgoing)
+	if errors.Is(err, originapi.ErrCloned) {
 		ledger.Renew(hello.Caller.ID)
 	}
 	if err != nil {
 		return err
 	}
 	defer body.Close()
-	messages := ReadMessages(body, MaxReply)
+	messages := originapi.ReadMessages(body, originapi.MaxReply)
 	if f.StandIn != nil {
-		messages = ReadMessages(f.StandIn.Skim(body), MaxReply)
+		messages = originapi.ReadMessages(f.StandIn.Skim(body), originapi.MaxReply)
 	}
-	var welcome Welcome
+	var welcome originapi.Welcome
 	if err := messages.Next(&welcome); err != nil {
 		return f.client.unreachable(origin, err)
 	}
 	f.heed(welcome)
 	welcomed()
-	replies := make(chan *Reply)
+	replies := make(chan *originapi.Reply)
 	sender.Go(func() {
 		defer pulses.Close()
 		f.sendPulses(ctx, json.NewEncoder(pulses), hello.Caller.ID, told, f.client.reportDue(origin), replies)
@@ -223,7 +224,7 @@ func (f *following) checkIn(ctx context.Context, origin string, returning bool, 
 	var tried revocationSums
 	var bulletin catalog.Bulletin
 	for {
-		var update Update
+		var update originapi.Update
 		if err := messages.Next(&update); err != nil {
 			return f.client.unreachable(origin, err)
 		}
@@ -266,8 +267,8 @@ func (f *following) checkIn(ctx context.Context, origin string, returning bool, 
 	}
 }
 
-func (f *following) answer(ctx context.Context, ask Ask, replies chan<- *Reply) {
-	var reply Reply
+func (f *following) answer(ctx context.Context, ask originapi.Ask, replies chan<- *originapi.Reply) {
+	var reply originapi.Reply
 	if f.OnAsk != nil {
 		reply = f.OnAsk(ctx, ask)
 	}
@@ -278,7 +279,7 @@ func (f *following) answer(ctx context.Context, ask Ask, replies chan<- *Reply) 
 	}
 }
 
-func (f *following) heed(welcome Welcome) {
+func (f *following) heed(welcome originapi.Welcome) {
 	f.client.ledger.Welcome(welcome.Receipt)
 	f.client.ledger.Pass(welcome.Version)
 	f.client.ledger.Refuse(welcome.Removed)
@@ -293,17 +294,17 @@ func (f *following) heed(welcome Welcome) {
 
 // sendPulses sends a statement as soon as it changes, and a report once a period or when it is due.
 // It ends if the host takes a new ID, or once it has said that it has left.
-func (f *following) sendPulses(ctx context.Context, to *json.Encoder, id string, told *receipts, reportDue <-chan struct{}, replies <-chan *Reply) {
+func (f *following) sendPulses(ctx context.Context, to *json.Encoder, id string, told *heardReports, reportDue <-chan struct{}, replies <-chan *originapi.Reply) {
 	tick := time.NewTicker(reportPeriod)
 	defer tick.Stop()
 	told.checkedIn()
 	var said uint64
-	var reply *Reply
-	var reported Report
+	var reply *originapi.Reply
+	var reported originapi.Report
 	var sent time.Time
 	for due := true; ; {
 		changed, now := f.client.ledger.Changed(), f.client.ledger.Statement()
-		pulse := Pulse{Reply: reply}
+		pulse := originapi.Pulse{Reply: reply}
 		reply = nil
 		if now.Version != said {
 			said, pulse.Statement = now.Version, &now.Statement
@@ -318,7 +319,7 @@ func (f *following) sendPulses(ctx context.Context, to *json.Encoder, id string,
 				report.Dated = sent // which is no change
 			}
 		}
-		if now.ID != id || pulse != (Pulse{}) && to.Encode(pulse) != nil || now.Left {
+		if now.ID != id || pulse != (originapi.Pulse{}) && to.Encode(pulse) != nil || now.Left {
 			return
 		}
 		if pulse.Report != nil {

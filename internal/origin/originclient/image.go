@@ -1,0 +1,16 @@
+package originclient
+
+import (
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+)
+
+// Image is a published image and its prefetch plan.
+type Image struct {
+	store.Record
+	Plan piece.Ref // zero if there is none
+	Tag  string    // the tag that led to it, if any
+	// Unsure means that no origin could confirm the name, so it may have been removed, and any Tag may have moved.
+	// Only Recall gives a tag so.
+	Unsure bool
+}
