@@ -69,7 +69,7 @@ var (
 		{"internal/diskfile/relay.go", "case header.Opcode == opFsync:",
 			`case header.Opcode == opFsync: if piece.Plant == "skip-fsync" { r.passed[header.Unique] = request; r.answer(header.Unique, nil, 0); return true }`},
 		{"internal/diskfile/relay.go", "import (", `import ("swarmboot/internal/image/piece"`},
-		{"internal/cli/file_server.go", `"PATH=" +`, `"PLANT=" + os.Getenv("PLANT"), "PATH=" +`},
+		{"internal/diskfile/processes.go", `"PATH=" +`, `"PLANT=" + os.Getenv("PLANT"), "PATH=" +`},
 		// These are faults, and no bugs: a folder has its original's inodes, and a commit gives up just before it binds its name.
 		{"internal/node/identity.go", "syscall.Stat(folder,", "syscall.Stat(piece.PlantedOriginal(folder, n.path()),"},
 		{"internal/upload/transfer.go", "u.finishStreams(u.streams)", "piece.PlantedGiveUp(u.finishStreams(u.streams))"},
