@@ -5,12 +5,12 @@ import (
 	"swarmboot/internal/image/store"
 )
 
-// Image is a published image and its prefetch plan.
+// Image is a published image and its prefetch plan. A node stores it.
 type Image struct {
 	store.Record
-	Plan piece.Ref // zero if there is none
-	Tag  string    // the tag that led to it, if any
+	Plan piece.Ref `json:"plan"` // zero if there is none
+	Tag  string    `json:"-"`    // the tag that led to it, if any
 	// Unsure means that no origin could confirm the name, so it may have been removed, and any Tag may have moved.
 	// Only Recall gives a tag so.
-	Unsure bool
+	Unsure bool `json:"-"`
 }
