@@ -18,5 +18,5 @@ Reads and writes no longer use the page cache. [X172](X172-open-file-misses-writ
 
 ## Test
 
-`test/known/fixed/n1506-file-open-brings-back-old-bytes.sh`. Its second program now reopens the file for reading, since a second writer's
+`test/system/files/open-keeps-new-bytes.sh`. Its second program now reopens the file for reading, since a second writer's
 open is refused, which would have left the trigger out. It still fails without the fix.

@@ -7,4 +7,4 @@ The command told the origins of its tags only after the warming. Until then the 
 Every publish now promises its tags in its first entry, and `gc` spares an image while a promise could still move a tag to it. [One order for a tag's moves](../tag-order.md) has the design and
 its cost. A farm gets the fix once all of its members have run 0.6.0.
 
-The tests are `test/known/fixed/n1523-gc-removes-release-that-is-warming.sh` and `TestTheLogHasTheTagsOfAReleaseThatWaitsForWarmHosts`.
+The tests are `test/system/gc/spares-release-that-is-warming.sh` and `TestTheLogHasTheTagsOfAReleaseThatWaitsForWarmHosts`.

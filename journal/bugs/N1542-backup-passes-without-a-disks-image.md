@@ -28,7 +28,7 @@ So an origin that is cut off could let `verify` pass a damaged image that a new 
 
 ## Test
 
-`test/known/fixed/n1542-backup-passes-without-a-disks-image.sh`.
+`test/system/backup/fails-without-a-disks-image.sh`.
 
 ## A false alarm that the fix brought
 

@@ -28,4 +28,4 @@ Deleting the earlier attempts at the first success was rejected: a backup of a n
 
 ## Test
 
-`test/known/fixed/n1543-backup-retry-deletes-last-copy.sh` and `TestAnAttemptAtABackupGoesOnlyForABetterOne`.
+`test/system/backup/retry-keeps-last-copy.sh` and `TestAnAttemptAtABackupGoesOnlyForABetterOne`.

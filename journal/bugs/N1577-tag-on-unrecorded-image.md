@@ -11,4 +11,4 @@ A publish in one stage, or a commit, takes a second entry if it has tags. A publ
 
 At first a commit did too, which brought N63 back: it failed although its writes were shared. So a commit succeeds if any origin records it, and reports only those copies.
 
-The tests are `test/known/fixed/n1577-tag-moves-to-image-that-no-origin-offers.sh` and `TestNoTagMovesToAnImageThatNoOriginCanRecord`.
+The tests are `test/system/names/tag-moves-only-to-offered-image.sh` and `TestNoTagMovesToAnImageThatNoOriginCanRecord`.

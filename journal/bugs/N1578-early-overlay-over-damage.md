@@ -7,4 +7,4 @@ An early upload has only its index checked, since the publisher lends the rest. 
 While it compresses, the publisher now asks each origin whether the base is whole. If any doubts that, the name waits for the whole upload and its check, as without `--early`.
 So an overlay that replaces the damaged part is still published. The check walks the base's index, and reads no sound piece.
 
-The test is `test/known/fixed/n1578-early-overlay-bootable-over-known-damage.sh`.
+The test is `test/system/publish/early-overlay-on-known-damage-is-not-bootable.sh`.

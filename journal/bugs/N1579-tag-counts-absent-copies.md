@@ -4,4 +4,4 @@ A model that tested publishing found it. `tag --min-origins 2` exited 0 with `"c
 
 It counted the origins that answered. It now asks them what they hold whole: before the move if it needs several, and afterwards for its result. That costs a listing or two from each origin.
 
-The tests are `test/known/fixed/n1579-tag-counts-origins-that-lack-the-image.sh` and `TestATagCountsOnlyTheOriginsThatHoldItsImage`.
+The tests are `test/system/names/tag-counts-only-origins-with-image.sh` and `TestATagCountsOnlyTheOriginsThatHoldItsImage`.

@@ -10,4 +10,4 @@ until the rename. Those two fallbacks have no test. The fix costs nothing.
 Every other rename was read for the same mistake. `backup` renames a folder, which replaces no file and no folder with contents. Keys are made with `O_EXCL`. The rest are inside a store
 or a node's folder.
 
-The test is `test/known/fixed/n1582-export-replaces-file.sh`, which holds the first export's rename back.
+The test is `test/system/export/never-replaces-a-file.sh`, which holds the first export's rename back.

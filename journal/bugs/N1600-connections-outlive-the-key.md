@@ -30,5 +30,5 @@ peers.
 
 ## Test
 
-`test/known/fixed/n1600-revoked-host-is-not-shut-out.sh`, `test/known/fixed/n1600-revoked-origin-still-votes.sh` and
+`test/system/keys/revoked-host-is-shut-out.sh`, `test/system/keys/revoked-origin-cannot-vote.sh` and
 `TestConnectionsDoNotOutliveThisSidesPresentKey`.

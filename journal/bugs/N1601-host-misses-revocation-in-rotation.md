@@ -24,4 +24,4 @@ A host reconnects once at each step of a rotation, within a second.
 
 ## Test
 
-`test/known/fixed/n1601-host-misses-revocation-in-rotation.sh`.
+`test/system/keys/host-learns-revocation-in-rotation.sh`.

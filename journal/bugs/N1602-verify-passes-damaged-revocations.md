@@ -24,4 +24,4 @@ hosts, as in X129.
 
 ## Test
 
-`test/known/fixed/n1602-verify-passes-damaged-revocations.sh` and `TestABackupsRevocationsOutlastDamageToOneFile`.
+`test/system/keys/verify-finds-damaged-revocations.sh` and `TestABackupsRevocationsOutlastDamageToOneFile`.

@@ -20,4 +20,4 @@ If `/proc` hides the server's name from the node, the old rule applies.
 
 ## Test
 
-`test/known/fixed/n1613-file-and-drive-bar-each-other.sh` and `TestEachDiskHasOneWriterAmongFilesAndSockets`.
+`test/system/files/file-and-drive-work-together.sh` and `TestEachDiskHasOneWriterAmongFilesAndSockets`.

@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`test/known/fixed/n1614-backup-fails-beside-an-early-publish.sh` and `TestVerifyAndBackupExcuseAnImageThatWasNeverSafe`.
+`test/system/backup/works-beside-early-publish.sh` and `TestVerifyAndBackupExcuseAnImageThatWasNeverSafe`.

@@ -23,4 +23,4 @@ That one file is read in blocks of 4 KiB.
 
 ## Test
 
-`test/known/fixed/n1615-repaired-bad-sector-stops-backups.sh`.
+`test/system/backup/works-after-bad-sector-is-repaired.sh`.

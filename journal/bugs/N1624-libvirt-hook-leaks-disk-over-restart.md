@@ -28,4 +28,4 @@ While the node is down, starting or stopping such a domain takes 15 s longer.
 
 If the node stayed down for over 15 s, the disk still stayed. The hook now leaves the note that a passed job leaves, under the disk's ID, and the node's
 sweep then does a plain `detach`. A later attach changes the ID, and so voids the note. That costs one `lstat` a second for each idle disk that has a
-`--socket`. `test/known/fixed/n1624-hook-leaks-disk-over-long-outage.sh` fails without it.
+`--socket`. `test/system/libvirt/stop-in-long-outage-deletes-disk.sh` fails without it.

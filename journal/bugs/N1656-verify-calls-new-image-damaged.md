@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`test/known/fixed/n1656-verify-calls-new-image-damaged.sh` and `TestVerifyLeavesANewRecordToTheOrigin`.
+`test/system/backup/verify-passes-image-being-published.sh` and `TestVerifyLeavesANewRecordToTheOrigin`.

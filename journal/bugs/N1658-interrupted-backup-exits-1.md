@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test/known/fixed/n1658-interrupted-backup-exits-1.sh`.
+`test/system/backup/interrupted-exits-75.sh`.

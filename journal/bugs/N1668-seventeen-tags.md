@@ -4,4 +4,4 @@ A model that reviewed the code found it. `publish` with 17 `--tag` flags was ref
 
 `checkValues` applied that limit to every flag that it checks, and `--tag` had since become a list. The limit now covers only `--origins`, `--peers` and `--to`, at no cost.
 
-The test is `test/known/fixed/n1668-seventeen-tags-are-too-many-origins.sh`.
+The test is `test/system/publish/takes-seventeen-tags.sh`.

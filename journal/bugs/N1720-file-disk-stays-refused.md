@@ -18,4 +18,4 @@ A server that was cut off ends once its files are closed and the disk is refused
 
 ## Test
 
-`test/known/fixed/n1720-file-disk-stays-refused-after-guest-stops.sh`. Its guest now leaves a write unflushed, without which the disk is no longer refused.
+`test/system/files/refused-disk-resumes-after-guest-stops.sh`. Its guest now leaves a write unflushed, without which the disk is no longer refused.

@@ -18,4 +18,4 @@ It does so only after ten minutes, when the guest has stopped waiting. The file 
 
 ## Test
 
-`test/known/fixed/n1721-remount-of-data-takes-file-from-guest.sh`.
+`test/system/files/survives-remount-of-data.sh`.

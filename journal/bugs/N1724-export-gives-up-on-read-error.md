@@ -5,4 +5,4 @@ A model that tested the clients found it. The only origin's device failed reads 
 An origin refuses a piece that it cannot read as it does one that it lacks, and the export asked only twice. It now keeps asking for 10 s, and then exits 75, since a device can recover and a
 publish can repair the image. So the export of an image that really is damaged fails 10 s later, and with 75.
 
-The test is `test/known/fixed/n1724-export-gives-up-on-brief-read-error.sh`.
+The test is `test/system/export/outlasts-brief-read-error.sh`.

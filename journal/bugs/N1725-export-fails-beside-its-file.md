@@ -4,4 +4,4 @@ A model that tested the clients found it, in a folder that the user could write 
 
 It now syncs the whole file system in such a folder, which can take longer. If the sync fails, it removes the file.
 
-The test is `test/known/fixed/n1725-export-exits-1-and-leaves-its-file.sh`.
+The test is `test/system/export/exit-1-leaves-no-file.sh`.

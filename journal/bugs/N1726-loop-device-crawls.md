@@ -25,4 +25,4 @@ Not tried: appends with `O_DIRECT`, which need no privilege but change the overl
 
 ## Test
 
-`test/known/n1726-loop-device-on-file-crawls-at-dirty-limit.sh` is expected to fail.
+`test/system/files/loop-device-keeps-pace-at-dirty-limit.sh` is expected to fail.

@@ -19,4 +19,4 @@ The node never touches a user's path, so the stub of a disk that expires after a
 
 ## Test
 
-`test/known/fixed/n1727-detach-after-reboot-leaves-file.sh`.
+`test/system/files/detach-after-reboot-removes-file.sh`.

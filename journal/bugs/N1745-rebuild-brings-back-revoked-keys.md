@@ -22,5 +22,5 @@ None.
 
 ## Test
 
-`test/known/fixed/n1745-rebuild-keeps-revocations.sh`, which keeps the files that the runbook names. The tester's script had the old step
+`test/system/keys/rebuild-keeps-revocations.sh`, which keeps the files that the runbook names. The tester's script had the old step
 written into it.

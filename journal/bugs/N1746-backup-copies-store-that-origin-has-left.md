@@ -22,4 +22,4 @@ None. A store that the origin gets only as a flag must still be given to both.
 
 ## Test
 
-`test/known/fixed/n1746-backup-copies-store-that-origin-has-left.sh`.
+`test/system/backup/copies-the-origins-present-store.sh`.

@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`test/known/fixed/n1747-restored-store-refuses-its-group.sh`.
+`test/system/restores/store-admits-its-group.sh`.

@@ -24,4 +24,4 @@ A rack that cannot hold a whole copy holds no more than it did in 0.5.0.
 
 ## Test
 
-`test/known/fixed/n1760-full-small-racks-hold-no-whole-copy.sh` and `TestAHostWithNoRoomForItsRacksCopyKeepsItsShareOfTheRow`.
+`test/system/warming/small-racks-hold-a-copy-together.sh` and `TestAHostWithNoRoomForItsRacksCopyKeepsItsShareOfTheRow`.

@@ -23,4 +23,4 @@ A subnet of at most four addresses names no rack. Such hosts share copies, like 
 
 ## Test
 
-`test/known/fixed/n1761-host-with-own-subnet-is-a-rack.sh`.
+`test/system/warming/own-subnet-makes-no-rack.sh`.

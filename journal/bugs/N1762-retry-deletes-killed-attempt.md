@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`test/known/fixed/n1762-retry-deletes-killed-attempt.sh`.
+`test/system/backup/retry-keeps-killed-attempt.sh`.

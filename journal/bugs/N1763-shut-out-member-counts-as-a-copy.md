@@ -23,4 +23,4 @@ Such a `revoke` exits 75 until the third member is up. It still takes effect at 
 
 ## Test
 
-`test/known/fixed/n1763-shut-out-member-counts-as-a-copy.sh`.
+`test/system/keys/shut-out-member-is-no-copy.sh`.

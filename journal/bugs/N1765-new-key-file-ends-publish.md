@@ -25,4 +25,4 @@ origin as `not confirmed`.
 
 ## Test
 
-`test/known/fixed/n1765-new-key-file-ends-publish.sh`.
+`test/system/keys/new-key-file-spares-publish.sh`.

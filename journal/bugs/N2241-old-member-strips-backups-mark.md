@@ -21,7 +21,7 @@ vouches for it. An origin of 0.5.0 that is itself started on the backup ignores 
 
 ## Test
 
-`test/known/fixed/n2241-old-member-strips-backups-mark.sh` failed without the fix. It also restores one member beside sound ones.
+`test/system/upgrades/old-member-keeps-backups-mark.sh` failed without the fix. It also restores one member beside sound ones.
 
 ## Cost
 

@@ -19,7 +19,7 @@ Each origin also names the hosts that have confirmed, and the command takes thos
 
 ## Test
 
-`test/known/fixed/n2243-revoke-doubts-host-that-has-confirmed.sh` failed without the fix.
+`test/system/keys/revoke-believes-confirmed-host.sh` failed without the fix.
 
 ## Cost
 

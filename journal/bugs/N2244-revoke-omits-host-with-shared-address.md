@@ -18,7 +18,7 @@ An address at which the catalogue has several hosts is always listed.
 
 ## Test
 
-`test/known/fixed/n2244-revoke-omits-host-with-shared-address.sh` failed without the fix.
+`test/system/keys/revoke-lists-host-with-shared-address.sh` failed without the fix.
 
 ## Cost
 

@@ -19,7 +19,7 @@ running origin write its catalogue anew.
 
 ## Test
 
-`test/known/fixed/n447-verify-misses-cached-catalogue-rot.sh`, which needs a loop device.
+`test/system/backup/verify-reads-past-page-cache.sh`, which needs a loop device.
 
 ## Cost
 

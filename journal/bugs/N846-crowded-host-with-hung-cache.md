@@ -21,7 +21,7 @@ Every disk now has its whole share of memory for requests, so no read waits for 
 
 ## Test
 
-`TestACrowdedHostDoesAGuestsReadsTogether`, and `test/known/fixed/n846-crowded-host-with-hung-cache.sh`.
+`TestACrowdedHostDoesAGuestsReadsTogether`, and `test/system/memory/hung-cache-stays-in-limit.sh`.
 
 ## What was tried
 

@@ -19,7 +19,7 @@ On XFS the node punches a hole past a segment's end: the overlay when a segment 
 
 ## Test
 
-`test/known/fixed/n848-xfs-preallocation-doubles-overlays.sh`.
+`test/system/space/xfs-preallocation-stays-in-limit.sh`.
 
 ## Cost
 

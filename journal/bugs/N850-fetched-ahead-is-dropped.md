@@ -21,7 +21,7 @@ Every disk now has its whole share of memory for requests, so no read waits for 
 
 ## Test
 
-`TestACrowdedHostDoesAGuestsReadsTogether`, and `test/known/fixed/n850-fetched-ahead-is-dropped.sh`.
+`TestACrowdedHostDoesAGuestsReadsTogether`, and `test/system/reads/fetched-ahead-is-kept.sh`.
 
 ## What was tried
 

@@ -32,4 +32,4 @@ restarted host would hold its images for ever. So it does in the second, and the
 ## Test
 
 `TestAHostThatOnlyOneOriginHeardOutlastsItsPowerCut`, the scene `absent host`, and
-`test/known/fixed/x100-host-off-past-grace-loses-image.sh`. `test/known/x100-clone-releases-absent-hosts-image.sh` is expected to fail.
+`test/system/gc/spares-image-of-host-off-past-grace.sh`. `test/system/gc/spares-image-of-cloned-absent-host.sh` is expected to fail.

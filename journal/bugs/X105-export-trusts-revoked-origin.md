@@ -29,5 +29,5 @@ and up to 3 s if all do.
 
 ## Test
 
-`test/known/fixed/x105-export-trusts-revoked-origin.sh`, `TestCommandsLearnOfARevokedOriginFromOneThatNeverMetIt` and
+`test/system/keys/export-distrusts-revoked-origin.sh`, `TestCommandsLearnOfARevokedOriginFromOneThatNeverMetIt` and
 `TestAHostThatHasLeftStillHearsOfRevocations`.

@@ -5,4 +5,4 @@
 The move was recorded so that it would void older commands. The tag's `Turn` now does that, and the history has only changes. [One order for a tag's moves](../tag-order.md) has the design and its cost.
 Moves that 0.5.0 recorded stay.
 
-The tests are `test/known/fixed/x107-repeated-tag-adds-a-move.sh` and `TestDelayedRepeatedAndPromisedMovesHaveOneOrder`.
+The tests are `test/system/names/repeated-tag-moves-nothing.sh` and `TestDelayedRepeatedAndPromisedMovesHaveOneOrder`.

@@ -32,6 +32,6 @@ revocations.
 
 ## Test
 
-`test/known/fixed/x111-backup-of-lagging-origin-exits-0.sh` and `TestABackupOfADeadMemberFailsUnlessItIsToBeUnconfirmed`.
-`test/known/fixed/x111-backup-of-dead-member-stays-green.sh` failed without the need for an origin.
+`test/system/backup/of-lagging-origin-fails.sh` and `TestABackupOfADeadMemberFailsUnlessItIsToBeUnconfirmed`.
+`test/system/backup/of-dead-member-fails.sh` failed without the need for an origin.
 `TestBackupsTakenUnderLoadRestoreTheFarm` no longer excuses a farm with a witness.

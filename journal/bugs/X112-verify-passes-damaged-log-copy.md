@@ -20,7 +20,7 @@ The check reads the second copy from the device, and names the cure. Only a list
 
 ## Test
 
-`test/known/fixed/x112-verify-passes-damaged-log-copy.sh` and `TestAnOriginThatIsCutOffReleasesNoImage` failed without the fixes. The second
+`test/system/log/verify-finds-damaged-copy.sh` and `TestAnOriginThatIsCutOffReleasesNoImage` failed without the fixes. The second
 lead was not run on real processes.
 
 ## Cost

@@ -18,7 +18,7 @@ This gives up most of [what the two stages gained](../bootable-then-safe.md). Th
 
 Having each origin read a different share first would divide the wait by their number. That is untried.
 
-The tests are `test/known/fixed/x113-bootable-on-damaged-piece.sh` and `TestRotOnEveryOriginSpendsNoName`.
+The tests are `test/system/publish/damaged-piece-is-not-bootable.sh` and `TestRotOnEveryOriginSpendsNoName`.
 
 ## With `--early`
 
@@ -29,7 +29,7 @@ No fix exists while the flag does. It asks for guests to start while some piece 
   That does not hold for a name which nobody has resolved. To free one, the log would have to record the first look-up before it is answered, and the digest that `bootable` printed would have to be taken back.
 
 The proof does not cover reused pieces. An overlay cannot send those of its base, so its name could be bound to an image that no repeat completes. An early publish that reads only the change now waits until every
-origin has read its base. That [costs half a second for 4 GB](../release-0.6.0.md#after-the-later-fixes) on a warm origin of 32 cores. `test/known/fixed/x113-early-on-damaged-piece.sh` failed without the fix.
+origin has read its base. That [costs half a second for 4 GB](../release-0.6.0.md#after-the-later-fixes) on a warm origin of 32 cores. `test/system/publish/early-on-damaged-piece-is-not-bootable.sh` failed without the fix.
 
 An early publish that reads its whole source took the origins' word for the pieces that they held. If one had rotted on all of them and the publisher died, reads of it failed
 even though the upload had ended. The origins now read each piece as the publisher asks for it, and it sends those that are damaged like new ones. So what remains is only the upload that has not ended.
@@ -38,4 +38,4 @@ The reading is now before `bootable`, and overlaps the hashing. Its cost was not
 `TestAnEarlyUploadBringsWhatHasRottedOnEveryOrigin` failed without the fix. `TestFaultsBetweenBootableAndSafe` and `TestRotOnEveryOriginKeepsAnImageFromBeingSafe` reached their rotten state through this gap.
 They keep every check, and now get there with a publisher that asks as that of 0.5.0 does, which origins must still withstand.
 
-The same `publish` repairs it. `test/known/x113-dead-early-publisher-spends-name.sh` is expected to fail.
+The same `publish` repairs it. `test/system/publish/dead-early-publisher-spends-no-name.sh` is expected to fail.

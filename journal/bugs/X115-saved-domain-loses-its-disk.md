@@ -23,7 +23,7 @@ A copy with a new time passes, as any old save does on an ordinary disk.
 
 ## Test
 
-`test/known/fixed/x115-saved-domain-loses-its-disk.sh`, with a real libvirtd 9.0. It fails without the fix.
+`test/system/libvirt/saved-domain-keeps-its-disk.sh`, with a real libvirtd 9.0. It fails without the fix.
 
 ## Cost
 

@@ -40,7 +40,7 @@ Write-backs no longer take the pipeline.
 
 ## Test
 
-`test/known/fixed/x115-two-writers-on-one-file.sh`, `x115-two-mappings-count-as-one-writer.sh` and `x115-stores-to-a-mapping-are-judged.sh`, which fail without their fixes,
+`test/system/files/refuses-second-writer.sh`, `x115-two-mappings-count-as-one-writer.sh` and `x115-stores-to-a-mapping-are-judged.sh`, which fail without their fixes,
  `TestAFileHasOneWriterAlsoUnderItsNextServer` and `TestAWriteThatAFileRefusesIsTheJobsTrouble`.
 
 The same ID covers [a saved libvirt domain](X115-saved-domain-loses-its-disk.md).

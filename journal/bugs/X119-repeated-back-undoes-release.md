@@ -15,4 +15,4 @@ A plain rollback now takes two entries. If the second is lost, the next rollback
 
 Two cases remain a new rollback, since the farm has nothing to go by: a run after one that printed its result, and a run after one that never reached the log. The second exits 75, and says to add `--if`.
 
-The tests are `test/known/fixed/x119-repeated-back-undoes-new-release.sh` and `TestDelayedRepeatedAndPromisedMovesHaveOneOrder`.
+The tests are `test/system/names/repeated-back-spares-new-release.sh` and `TestDelayedRepeatedAndPromisedMovesHaveOneOrder`.

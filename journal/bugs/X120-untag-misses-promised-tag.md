@@ -5,4 +5,4 @@
 It looked only at the tag's history. It now also looks at the promises, and records a deletion, which keeps that publish from moving the tag. The word is then a tag for good, as it would have been.
 See [one order for a tag's moves](../tag-order.md).
 
-The tests are `test/known/fixed/x120-untag-misses-promised-tag.sh` and `TestDelayedRepeatedAndPromisedMovesHaveOneOrder`.
+The tests are `test/system/names/untag-cancels-promised-tag.sh` and `TestDelayedRepeatedAndPromisedMovesHaveOneOrder`.

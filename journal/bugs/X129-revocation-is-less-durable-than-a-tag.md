@@ -39,7 +39,7 @@ the revocation.
 
 ## Test
 
-`test/known/fixed/x129-revocation-on-one-member-is-lost.sh` and `TestARevocationOutlastsRestartsAndRestores`.
-`test/known/fixed/x129-revoked-key-changes-restored-farm.sh` failed without the mark.
-`test/known/x129-restore-brings-back-revoked-key.sh` shows the reading, and is expected to fail.
-`test/known/fixed/x129-revoked-key-accepts-the-loss.sh` failed while any publisher's key could accept the loss.
+`test/system/keys/revocation-outlasts-one-member.sh` and `TestARevocationOutlastsRestartsAndRestores`.
+`test/system/keys/revoked-key-cannot-change-restored-farm.sh` failed without the mark.
+`test/system/keys/revocation-outlasts-restore.sh` shows the reading, and is expected to fail.
+`test/system/keys/revoked-key-cannot-accept-loss.sh` failed while any publisher's key could accept the loss.

@@ -26,4 +26,4 @@ faulty ones that can cause only delay. So it was dropped.
 
 ## Test
 
-`test/known/x130-three-hosts-overstate-their-speed.sh` is expected to fail.
+`test/system/reads/three-hosts-cannot-overstate-speed.sh` is expected to fail.

@@ -27,4 +27,4 @@ About 60 bytes in each entry. An entry that an origin of 0.5.0 has proposed is l
 
 ## Test
 
-`test/known/fixed/x131-change-is-logged-on-one-origin.sh` failed without the fix. `TestEachChangeIsAuditedOnce` covers repeats and replays.
+`test/system/monitoring/change-is-logged-on-every-origin.sh` failed without the fix. `TestEachChangeIsAuditedOnce` covers repeats and replays.

@@ -49,11 +49,11 @@ holder's. Refusing the second caller was rejected, since a thief who called firs
 A host now gives its ID to whoever opens a link to it. When two hosts have checked in with one address, the origin calls that address, and only
 the host that answers there has the entry. The other still gets the roster, and its disks still count. This costs one connection for each
 clash. If the origin cannot reach the address within 2 s, or the host there is of an earlier release, the latest caller has the entry, as before.
-`test/known/fixed/x15-node-key-takes-running-hosts-place.sh` failed without this, and tries both orders.
+`test/system/keys/node-key-cannot-displace-running-host.sh` failed without this, and tries both orders.
 
 ## What stays open
 
 A node's key can take the entry of a host that is off, until that returns, or list an address at which nobody listens. Calling every host at
 each check-in would close that, but would shut out the hosts that an origin cannot call, which works today. It can also hold back `gc` by saying
 that it has a disk, since a disk's image must be spared on its host's word. `revoke` and `forget` end both.
-`test/known/x15-node-key-takes-another-hosts-place.sh` is expected to fail.
+`test/system/keys/node-key-cannot-displace-stopped-host.sh` is expected to fail.

@@ -31,7 +31,7 @@ again in either case, and now does.
 
 ## Test
 
-`test/known/fixed/x151-suspended-publish-holds-deleted-packs.sh`, `TestGCLeavesAPackWithAnotherNameWhole` and
+`test/system/gc/suspended-publish-holds-no-room.sh`, `TestGCLeavesAPackWithAnotherNameWhole` and
 `TestAPieceThatGCMovesWhileItIsCheckedIsNotLacking` each failed without its part of the fix. They ran on tmpfs and ext4 only.
 `TestThePlanRetiresFreedImagesThatHaveNoSoundRecord` has the first part. Both `test/known/x151-*.sh` are expected to fail.
 

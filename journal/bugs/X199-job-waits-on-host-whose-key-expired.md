@@ -29,4 +29,4 @@ keys expire together, so it was taken back.
 
 ## Test
 
-`test/known/fixed/x199-job-waits-on-host-whose-key-expired.sh` and `TestAKeyWarnsAndThenExpires`.
+`test/system/keys/job-exits-75-on-expired-host.sh` and `TestAKeyWarnsAndThenExpires`.

@@ -17,4 +17,4 @@ and `docs/hosts.md` states the condition beside the promise. Unpacking stays wit
 
 ## Test
 
-`test/known/x20-process-of-another-user-outlives-run.sh` is expected to fail.
+`test/system/jobs/process-of-another-user-ends-with-run.sh` is expected to fail.

@@ -28,4 +28,4 @@ A VHD's partly written blocks are read twice.
 
 That lead was true too. A revert calls the hooks of a plain start, so the old memory got a new disk. libvirt 9.0 allows it only if the Swarmboot disk
 is read-only, where the harm needs a tag that has moved. The hook `started` now fails a QEMU that has loaded memory outside a restore. That also
-refuses a revert whose read-only image is still the same. `test/known/fixed/x201-snapshots-memory-on-a-clean-disk.sh` fails without it.
+refuses a revert whose read-only image is still the same. `test/system/libvirt/refuses-snapshots-memory-on-clean-disk.sh` fails without it.

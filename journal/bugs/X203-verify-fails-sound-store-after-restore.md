@@ -26,4 +26,4 @@ A node's key can raise that problem with a made-up digest.
 
 ## Test
 
-`test/known/fixed/x203-verify-fails-sound-store-after-restore.sh`. `x203-farm-hides-stranded-disk.sh`, beside it, failed without the report in `farm`.
+`test/system/restores/verify-passes-sound-store.sh`. `x203-farm-hides-stranded-disk.sh`, beside it, failed without the report in `farm`.

@@ -21,7 +21,7 @@ bounded path to the disk. A link whose read hangs stops answering pings, so its 
 
 ## Test
 
-`test/known/fixed/x21-hung-disk-stops-origin.sh`, run by `TestEachFixedBugStaysFixed`. It shows the bug in most runs on 352526e.
+`test/system/reads/origin-with-hung-disk-answers.sh`, run by `TestEachFixedBugStaysFixed`. It shows the bug in most runs on 352526e.
 
 ## Cost
 

@@ -18,7 +18,7 @@ None. Failing every job with a leftover would fail those with a watchdog or an a
 
 ## Test
 
-`test/known/x50-late-guest-of-job-passes.sh`.
+`test/system/jobs/fails-with-late-guest.sh`.
 
 ## Why no rule is right
 

@@ -25,4 +25,4 @@ While an origin is down, a host is drained by its address or ID.
 
 ## Test
 
-`test/known/fixed/x90-shared-host-name-drains-one.sh`. `x90-namesake-behind-unreached-origin.sh`, beside it, failed until every origin was needed.
+`test/system/drain/refuses-shared-host-name.sh`. `x90-namesake-behind-unreached-origin.sh`, beside it, failed until every origin was needed.

@@ -1,0 +1,13 @@
+#!/bin/bash
+# N624: a backup that was taken during a gc has the record of a freed image, and not its packs. After the runbook's "Replace a member" with it,
+# `images --check` must pass with no step by the operator. CONTROL=1 stops the origin cleanly.
+# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
+PORT=26570
+. "$(dirname "$0")/../lib/farm.bash"
+farm $A $B; origin A; origin B; node 1; pub rc1; pub rc2; pub rc3; sleep 1
+cp -a sB backup; "$SB" gc --keep-last 2 || broken gc; rm -r backup/packs; cp -a sB/packs backup/ # images/ before the gc, and packs/ after it
+pub rc4; sleep 1
+if [ $CONTROL = 1 ]; then stop B; else kill -STOP "${PID[B]}"; sleep 8; SIG=KILL stop B; fi # the machine is dead for a while
+rm -r sB; mv backup sB; origin B
+await 25 "$SB" images --check && right "the check passes"
+wrong "$("$SB" images --check 2>&1 >/dev/null)"

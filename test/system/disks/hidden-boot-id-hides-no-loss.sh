@@ -1,0 +1,44 @@
+#!/bin/bash
+# N842: Promise 5, W2, W4 ("So is one whose device has lost acknowledged writes since the host last started, however the node ended"). N1 and N290 are back for a node that
+# cannot read the boot ID, as under systemd's ProcSubset=pid. The device loses an acknowledged write, and the node restarts. The guest's flush succeeds, and it reads
+# older data with no error. The node logs no warning about its set-up. CASE=remount crashes the file system and mounts it again instead.
+# Cause: overlay/receipt.go, findReceipts, ignores every receipt when the boot ID is "", and overlay.go turns on writeThrough (N421's fix) only for a hidden mounting.
+# Usage: $0 PATH_TO_SWARMBOOT. Needs XFS. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves /proc whole.
+exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../lib/farm.py" <<'PY'
+import sys; exec(open(sys.argv[2]).read())
+O = os.environ["SWARMBOOT_ORIGINS"] = "127.0.0.1:23190"
+origin(); until(lambda: sb("images", check=False).returncode == 0); image("a", 8)
+class Qemu:  # one process, which reconnects as with the forms that attach prints
+    def __init__(q, path):
+        q.p = sp.Popen(["qemu-io", "-t", "writeback", "--image-opts", f"driver=nbd,server.type=unix,server.path={path},reconnect-delay=5"], stdin=sp.PIPE, stdout=sp.PIPE, stderr=sp.STDOUT, bufsize=0)
+        procs.append(q.p); q.first = q.said()
+    def said(q):
+        text = b""
+        while not text.endswith(b"qemu-io> "):
+            if not __import__("select").select([q.p.stdout], [], [], 12)[0]: q.p.kill(); q.p.wait(); return "no answer in 12 s"
+            if not (more := q.p.stdout.read(1)): break
+            text += more
+        return text.decode().removesuffix("qemu-io> ").split("\n")[0]
+    def do(q, line):
+        if q.p.poll() is not None: return "gone"
+        q.p.stdin.write(line.encode() + b"\n"); return q.said()
+import ctypes, fcntl, glob
+sh("mkdir pool fs; mount -t tmpfs -o size=250M tmpfs pool; truncate -s 512M pool/dev; mkfs.xfs -q -K pool/dev; mount -o loop pool/dev fs"); mounts += [W + "/fs", W + "/pool"]
+HARDENED = () if CONTROL else ("unshare", "-m", "sh", "-c", 'mount -t proc -o subset=pid proc /proc && exec "$@"', "-")
+def start():
+    p = daemon("n", "node", "--listen", "127.0.0.1:23200", "--data", "fs/n", "--memory", "128MiB", "--no-keep-awake", prefix=HARDENED); until(lambda: status("fs/n")); return p
+n = start(); g = Qemu(json.loads(sb("attach", "a", "--vm", "v", "--data", "fs/n", "--json").stdout)["socket"])
+assert g.do("write -f -P 1 0 2M").startswith("wrote"); sh("sync -f fs"); assert g.do("write -P 2 0 2M").startswith("wrote")
+if os.environ.get("CASE") == "remount":
+    fd = os.open("fs", os.O_RDONLY); fcntl.ioctl(fd, 0x8004587D, struct.pack("I", 2)); os.close(fd); n.kill(); n.wait(); sh("umount fs; mount -o loop pool/dev fs")
+else:
+    sh("cat /dev/zero >pool/filler 2>/dev/null; true")
+    for name in glob.glob("fs/n/vms/v/overlay/*.log"):  # this stands for the kernel's own write-back, and for the pressure that later drops clean pages
+        fd = os.open(name, os.O_RDONLY); ctypes.CDLL(None).sync_file_range(fd, ctypes.c_int64(0), ctypes.c_int64(0), 7); os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_DONTNEED); os.close(fd)
+    os.remove("pool/filler"); n.terminate(); n.wait()
+start()
+if "refused" in sb("vms", "--data", "fs/n").stdout: finish(0, "the disk is refused")
+said = [g.do("write -f -P 3 3M 4k"), g.do("read -P 1 0 2M")]
+if said[0].startswith("wrote") and said[1].startswith("read 2097152"): finish(1, "WRONG: the guest has had no error, and reads 0x01 where its write of 0x02 was acknowledged. The log's warnings: " + sp.getoutput("grep WARN n.log"))
+finish(0, f"the guest gets {said}")
+PY

@@ -1,0 +1,21 @@
+#!/bin/bash
+# N666: W2, W3, L5 (flushed writes survive a restart; --ttl deletes only an unused disk). Twelve guests start while the data file system has no inodes, which then come back.
+# All write and flush, on a healthy host, for longer than their --ttl. The node is stopped with TERM and started. It deletes some of the disks at once, under their connected guests.
+# The cause was that a client's marker that could not be made was never made later, so the restarted node took the disk for unused.
+# Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the inodes free.
+exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../lib/farm.py" "$(realpath "$(dirname "$0")/../lib/inodes.py")" <<'PY'
+import sys; exec(open(sys.argv[2]).read()); exec(open(sys.argv[3]).read())
+n = small_host(1024); vms = [f"v{i}" for i in range(12)]
+sockets = [attach(vm, "--ttl", "8s") for vm in vms]
+if not CONTROL: use_up_inodes()
+guests = [connect(path) for path in sockets]
+for d in guests: d.write(0, b"0" * 4096)  # it may fail
+sh("rm -r fs/other")
+for second in range(10):
+    for d in guests: assert d.write(0, b"1" * 4096) == 0; d.ask(3, 0, 0); assert d.reply()[0] == 0
+    time.sleep(1)
+n.terminate(); assert n.wait() == 0; n = start(); time.sleep(1)
+lost = [vm for vm in vms if not os.path.exists("fs/n/vms/" + vm)]
+if lost: finish(1, f"WRONG: {lost} were deleted 2 s after their last flushed write, while their guests ran: " + sp.getoutput("grep -m1 expired n.log"))
+assert all(connect(path).read(0, 4096) == (0, b"1" * 4096) for path in sockets); finish(0, "every disk has its writes")
+PY

@@ -1,0 +1,22 @@
+#!/bin/bash
+# N1860: Over a slow link, a standalone guest got each piece from all three origins, and its reads took three times as long as in 0.5.0.
+# Cause: the fix of X146 asked any idle origin after 400 ms (internal/swarm/direct). CONTROL=1 has a fast link. Needs tc.
+# Timed.
+# Runs alone.
+[ -n "${INSIDE:-}" ] || INSIDE=1 exec unshare --net --mount bash "$0" "$@"
+PORT=7760
+. "$(dirname "$0")/../lib/farm.bash"
+ip link set lo up mtu 1500 || broken network
+farm "$A" "$B" "$C"; origin A; origin B; origin C; SIZE=16M pub rc1
+rate=1mbit; [ "$CONTROL" = 1 ] && rate=100mbit
+tc qdisc add dev lo root tbf rate $rate burst 16kb latency 100ms || broken tc
+reads=(); for at in 1 9 3 12 5 14 7 10 2 15 6 11; do reads+=(-c "read ${at}M 4k"); done
+# boot CACHE ORIGINS sets ms to the median time of a read.
+boot() {
+  XDG_CACHE_HOME=$W/$1 "$SB" run rc1 --standalone --origins "$2" -- qemu-io -r -f raw '{uri}' "${reads[@]}" &>run.log || broken run
+  ms=$(awk '/ops\/sec/ { print int(1000 / $(NF - 1)) }' run.log | sort -n | sed -n 6p); }
+boot one "$A"; one=$ms
+boot three "$A,$B,$C"
+told="a read took $ms ms with three origins, and $one with one"
+[ "$ms" -lt $((one * 3 / 2 + 300)) ] || wrong "$told"
+right "$told"

@@ -1,0 +1,23 @@
+#!/bin/bash
+# X115: a program that stored to a mapped --file kept no other writer out, and could itself write beside another.
+[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net --mount bash "$0" "$@"
+{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
+PORT=7400
+# shellcheck source=test/system/lib/farm.bash
+. "$(dirname "$0")/../lib/farm.bash"
+farm $A; origin A; pub rc1; node 1
+. "$SRC/test/system/lib/file.bash"
+python3 - <<'END' || wrong "see above"
+import mmap, os, subprocess
+def other_writes(): return subprocess.call("echo other | dd of=fs.raw bs=4k seek=9 conv=notrunc status=none", shell=True) == 0
+with open("fs.raw", "r+b") as file, mmap.mmap(file.fileno(), 4096) as pages:
+    assert other_writes()
+    pages[:4] = b"late"
+    try: pages.flush(); exit("a store was taken after another's write")
+    except OSError: pass
+    assert os.pread(file.fileno(), 4, 0) != b"late"
+with open("fs.raw", "r+b") as file, mmap.mmap(file.fileno(), 4096) as pages:
+    pages[:5] = b"first"; pages.flush()
+    assert not other_writes(), "a write was taken after another's store"
+END
+right "the file has one writer"

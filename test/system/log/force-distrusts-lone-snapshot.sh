@@ -1,0 +1,20 @@
+#!/bin/bash
+# N2590, promise 7: one of a pair returns on a snapshot from when it was alone, with its peer listed, and that peer is forgotten by force.
+# It confirms the tag from before a rollback, and asks for no --lost-history. CONTROL=1 takes the snapshot after the pair has formed.
+# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
+[ -n "${ISOLATED:-}" ] || { unshare -n true || exit 2; ISOLATED=1 exec unshare -n bash "$0" "$@"; }
+ip link set lo up; PORT=25900
+# shellcheck source=test/system/lib/farm.bash
+. "$(dirname "$0")/../lib/farm.bash"
+farm $A; origin A; pub good; pub bad --tag latest; stop A; cp -a sA snapshot
+farm $A $B; origin A; origin B; await 30 "$SB" images --check || broken growing
+[ "$CONTROL" = 0 ] || { stop A; rm -r snapshot; cp -a sA snapshot; origin A; }
+await 30 "$SB" tag good latest || broken "the rollback"
+stop A B; rm -r sA; cp -a snapshot sA; origin A
+export SWARMBOOT_ORIGINS=$A
+forced() { "$SB" forget --force $B | grep ^forgot; }
+await 30 forced || broken "going on without it"
+answers() { "$SB" export latest out.raw >said 2>&1 || grep -q -- --lost-history said; }
+await 30 answers || broken "the tag is neither given nor refused: $(cat said)"
+[ ! -e out.raw ] || cmp -s good.raw out.raw || wrong "the rollback is undone: $(cat said)"
+right "the farm does not give the old tag"

@@ -1,0 +1,19 @@
+#!/bin/bash
+# N2183, docs/monitoring.md: `farm` says whether changes and tags work. One origin starts on a store of another farm. The other
+# origin and the witness go on confirming tags, and `farm` said that only names boot. CONTROL=1 leaves that origin off.
+# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
+PORT=31830
+. "$(dirname "$0")/../lib/farm.bash"
+start() { witnessed $A $B; origin A; origin B; await 30 "$SB" images --check || broken check; pub rc1 --tag latest; }
+start; await 30 "$SB" images --check || broken check
+stop A B V; mv sB other; rm -r sA sV
+start; stop B; rm -r sB; mv other sB
+# The first origin has met the stranger and no longer vouches for changes, and the stranger has found that it can give only names.
+judged() { "$SB" farm --json | python3 -c '
+import json, sys
+sys.exit(sorted(o.get("works", "") for o in json.load(sys.stdin)["origins"] if o["up"] and o.get("problems")) != ["", "names"])'; }
+[ "$CONTROL" = 1 ] || { origin B; await 60 judged || broken "the origins give no verdict"; }
+await 30 "$SB" tag rc1 stable --origins $A || broken tag
+denies_no_tags() { "$SB" farm >said && ! grep -q 'Only names' said; }
+await 20 denies_no_tags || wrong "a tag has just moved, and farm says: $(grep ^Changes said)"
+right "farm does not say that tags are refused"

@@ -1,0 +1,21 @@
+#!/bin/bash
+# N848: docs/hosts.md (live data can fill 85% of --overlay-limit, which bounds the overlay, as --cache-size does the cache). On XFS with default options, both took 1.75 times
+# their files' lengths. The cause was that XFS sets room aside past the end of a growing file, and keeps it for minutes while the file is open.
+# Usage: $0 PATH_TO_SWARMBOOT. Needs XFS. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 mounts with allocsize=64k.
+exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../lib/farm.py" <<'PY'
+import sys; exec(open(sys.argv[2]).read())
+O = os.environ["SWARMBOOT_ORIGINS"] = "127.0.0.1:23190"
+origin(); until(lambda: sb("images", check=False).returncode == 0); image("a", 96)
+sh(f"truncate -s 1G dev; mkfs.xfs -q -K dev; mkdir fs; mount -o loop{',allocsize=64k' * CONTROL} dev fs"); mounts.append(W + "/fs")
+daemon("n", "node", "--listen", "127.0.0.1:23200", "--data", "fs/n", "--memory", "128MiB", "--cache-size", "256MiB", "--no-keep-awake"); until(lambda: status("fs/n"))
+def taken(folder, *how): # du fails if the node renames a file under it, and only a whole count is taken
+    counts = (sp.run(["du", "-sm", *how, folder], stdout=sp.PIPE) for _ in range(100))
+    return next(int(count.stdout.split()[0]) for count in counts if count.returncode == 0)
+sb("attach", "a", "--vm", "v", "--size", "1GiB", "--overlay-limit", "256MiB", "--data", "fs/n"); d = Disk("a", "v", "fs/n"); data, written = os.urandom(1 << 20), 0
+for k in range(96): assert d.read(k << 20, 1 << 20)[0] == 0
+until(lambda: taken("fs/n/cache", "--apparent-size") >= 96, 60)
+while not d.write(written << 20, data): written += 1
+overlay, cache = taken("fs/n/vms/v"), taken("fs/n/cache")
+text = f"under a limit of 256 MiB, ENOSPC came after {written} MiB, and the overlay takes {overlay}; 96 MiB in the cache take {cache}"
+finish(1, "WRONG: " + text) if written < 256 * .85 or overlay > 256 or cache > 96 * 1.15 else finish(0, text)
+PY

@@ -1,0 +1,169 @@
+// Package system runs the scripts in its folders, each against real daemons in a sandbox of its own.
+// A script is SUBJECT/NAME.sh, and its subtest is SUBJECT/NAME. ../README.md says how to write and run one.
+package system
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"swarmboot/internal/lab/rigtest"
+	"swarmboot/test/must"
+)
+
+const (
+	root = "../.."
+	// tries is how often an open bug's script must pass before the bug counts as gone.
+	tries      = 3
+	scriptTime = 5 * time.Minute
+)
+
+// A mark is a line in a script's first comment that tells the runner how to treat it.
+type mark string
+
+const (
+	openBug     mark = "Open bug."             // expected to fail, and listed in the known issues
+	statedLimit mark = "Stated limit."         // expected to fail, as the manual says
+	timed       mark = "Timed."                // holds real processes to a deadline
+	sometimes   mark = "Shows only sometimes." // depends on a race or on the machine's speed, so its passing proves nothing
+	alone       mark = "Runs alone."           // measures time or takes the whole machine
+)
+
+var (
+	// Off by default, because these scripts hold real processes to deadlines, which they miss beside other tests.
+	// Turn it on where nothing else uses the cores, as CI's lane does. See journal/ci-lanes.md.
+	runTimed = flag.Bool("timed", false, "run the scripts that need cores of their own, instead of the others")
+	program  = flag.String("program", "", "test the program at this absolute path, instead of building the checkout")
+	together = flag.Int("together", max(2, runtime.NumCPU()/2), "how many scripts run at once")
+)
+
+func TestMain(m *testing.M) { os.Exit(rigtest.Main{M: m}.Run()) }
+
+type script struct{ name, text string }
+
+func scripts() (all []script) {
+	for _, path := range must.Get(filepath.Glob("*/*.sh")) {
+		all = append(all, script{strings.TrimSuffix(path, ".sh"), string(must.Get(os.ReadFile(path)))})
+	}
+	return all
+}
+
+func (s script) is(m mark) bool { return strings.Contains(s.text, "\n# "+string(m)+"\n") }
+
+func (s script) needsQuietCores() bool { return s.is(timed) || s.is(sometimes) }
+
+var bugID = regexp.MustCompile(`\b[NX]\d+\b`)
+
+// id is that of the bug which the script was written for.
+func (s script) id() string { return bugID.FindString(s.text) }
+
+func TestTheKnownIssuesAreThoseWithAScript(t *testing.T) {
+	_, section, _ := strings.Cut(string(must.Get(os.ReadFile(root+"/README.md"))), "\n## Known issues\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	// The README has the issues that can lose data or answer wrongly, and this page has the rest.
+	page := string(must.Get(os.ReadFile(root + "/docs/known-issues.md")))
+	listed := bugID.FindAllString(section+"\n"+page, -1)
+	var shown []string
+	for _, s := range scripts() {
+		if s.is(openBug) || s.is(statedLimit) {
+			shown = append(shown, s.id())
+		}
+		if s.is(openBug) && !slices.Contains(listed, s.id()) {
+			t.Errorf("neither the README's known issues nor docs/known-issues.md list %s, which %s shows", s.id(), s.name)
+		}
+	}
+	for i, id := range listed {
+		if slices.Contains(listed[:i], id) {
+			t.Errorf("the known issue %s is listed twice", id)
+		}
+		if !slices.Contains(shown, id) {
+			t.Errorf("no script shows the known issue %s", id)
+		}
+	}
+}
+
+// TestScripts makes a test of each script. Those that run alone come first, while no test is parallel yet.
+func TestScripts(t *testing.T) {
+	rigtest.NeedRoot(t)
+	places := make(chan struct{}, *together)
+	for _, s := range scripts() {
+		t.Run(s.name, func(t *testing.T) {
+			if s.needsQuietCores() != *runTimed {
+				t.Skipf("it runs with -timed=%v", s.needsQuietCores())
+			}
+			if !s.is(alone) {
+				t.Parallel()
+			}
+			places <- struct{}{}
+			defer func() { <-places }()
+			if s.is(openBug) || s.is(statedLimit) {
+				s.expectFailure(t)
+			} else {
+				s.expectPass(t)
+			}
+		})
+	}
+}
+
+func (s script) expectPass(t *testing.T) {
+	switch code, out := s.run(t); code {
+	case 0:
+		t.Log(out) // which shows how near it came to its limits
+	case 1:
+		t.Error(out)
+	default:
+		rigtest.SkipOutsideCI(t, "it could not be set up here (exit code %d):\n%s", code, out)
+	}
+}
+
+// expectFailure runs the script until it shows its bug. A bug that fails to show is only reported, since that can be chance.
+// The test fails if the script can never be set up, since it would otherwise watch nothing.
+func (s script) expectFailure(t *testing.T) {
+	for passed, unset := 0, 0; ; {
+		code, out := s.run(t)
+		t.Logf("exit code %d:\n%s", code, out)
+		switch code {
+		case 1:
+			return
+		case 0:
+			passed++
+		default:
+			unset++
+		}
+		if unset == tries {
+			rigtest.SkipOutsideCI(t, "it could not be set up here")
+		}
+		if passed == tries || passed > 0 && s.is(sometimes) {
+			t.Skipf("NOT SHOWN: %s, by %s. If it is fixed, remove the script's mark and the known issue", s.id(), s.name)
+		}
+	}
+}
+
+// run gives a script a network and mounts of its own, since scripts use fixed ports.
+func (s script) run(t *testing.T) (code int, output string) {
+	binary := *program
+	if binary == "" {
+		binary = rigtest.Binary(t)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), scriptTime)
+	defer cancel()
+	log := must.Get(os.Create(filepath.Join(t.TempDir(), "log")))
+	defer log.Close()
+	cmd := exec.CommandContext(ctx, "unshare", "--net", "--mount", "sh", "-c", `ip link set lo up && exec bash "$@"`, "sh", must.Get(filepath.Abs(s.name+".sh")), binary)
+	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = root, log, log, &syscall.SysProcAttr{Setpgid: true}
+	cmd.Cancel, cmd.WaitDelay = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGTERM) }, 20*time.Second
+	if err := cmd.Run(); err != nil && !errors.As(err, new(*exec.ExitError)) {
+		return -1, err.Error()
+	}
+	return cmd.ProcessState.ExitCode(), string(must.Get(os.ReadFile(log.Name())))
+}
