@@ -280,7 +280,7 @@ func (c *attachCommand) Run(e *env, line *kong.Context) error {
 
 // keepAgain undoes a resume that its caller takes for failed, so that the disk does not wait for the caller's clean-up.
 func (c *attachCommand) keepAgain(e *env, disk nodeapi.Disk) {
-	ctx, cancel := forLastWord(e.ctx)
+	ctx, cancel := nodeapi.ForLastWord(e.ctx)
 	defer cancel()
 	if _, err := c.node().Detach(ctx, nodeapi.Detach{VM: disk.VM, ID: disk.ID, Keep: true, Lifetime: *disk.WasKept}); err != nil {
 		e.log.Warn("the disk is resumed, and detach will keep it again", "err", err)

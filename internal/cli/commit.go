@@ -19,7 +19,7 @@ type commitCommand struct {
 
 func (c *commitCommand) Run(e *env) error {
 	return c.commit(e, "", func(trouble []nodeapi.Trouble) error {
-		if err := checkWhole(trouble); err != nil {
+		if err := nodeapi.CheckWhole(trouble); err != nil {
 			e.log.Warn("committing a disk that has been in trouble", "vm", c.VM, "why", err)
 		}
 		return nil

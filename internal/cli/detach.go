@@ -6,6 +6,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"swarmboot/internal/job"
 	"swarmboot/internal/node/nodeapi"
 )
 
@@ -33,7 +34,7 @@ func (c *detachCommand) Run(e *env, line *kong.Context) error {
 	if err != nil {
 		return err
 	}
-	newTroubleLog(e, c.VM).see(result.Disk)
+	job.LogTrouble(e.log, c.VM, result.Disk)
 	removeFiles(e.ctx, e, result.Disk)
 	if !result.Existed {
 		e.log.Info("there is no such VM, so nothing was detached", "vm", c.VM)

@@ -3,13 +3,13 @@ package cli
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"os"
 	"slices"
 	"strings"
 	"time"
 
 	"swarmboot/internal/diskfile"
+	"swarmboot/internal/job"
 	"swarmboot/internal/node/clients"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/process"
@@ -24,21 +24,12 @@ const (
 	quietLooks = 5
 )
 
-// leftover is a process that still used the job's disk after the command had exited with 0. The command did not wait for it,
-// so its exit code says nothing of that guest. See journal/job-verdicts.md.
-type leftover struct {
-	PID  int    `json:"pid"`
-	Name string `json:"name,omitempty"`
-}
+type leftover = job.Leftover
 
-func errLeftovers(left []leftover) error {
-	var names []string
-	for _, l := range left {
-		names = append(names, strings.TrimSpace(fmt.Sprint("process ", l.PID, " ", l.Name)))
-	}
-	return fmt.Errorf("the job has not passed: its command exited while the disk was in use by %s; the command must wait for its guest, so leave out -daemonize, or add `wait`",
-		strings.Join(names, " and "))
-}
+const (
+	lookEvery   = time.Second
+	redialEvery = nodeapi.RedialEvery
+)
 
 // diskUsers finds a job's leftovers.
 type diskUsers struct {
@@ -77,7 +68,7 @@ func (u *diskUsers) await(ctx context.Context, descendants func() []process.ID) 
 		// A loop of brief clients may have none connected just now, or one that is exiting.
 		remaining = slices.DeleteFunc(remaining, process.ID.Dying)
 		if len(users) == 0 && len(remaining) > 0 && !u.hasOnlooker() && time.Since(u.active) < leftoverTimeout/2 {
-			return []leftover{{remaining[0].PID, remaining[0].Name()}}
+			return []leftover{{PID: remaining[0].PID, Name: remaining[0].Name()}}
 		}
 		return users
 	}
@@ -123,7 +114,7 @@ func (u *diskUsers) startedElsewhere() []process.ID {
 // isNamedBy leaves out a file's server, which has the disk among its arguments whether or not anyone wants the file.
 func (u *diskUsers) isNamedBy(id process.ID) bool {
 	arguments := id.Arguments()
-	return u.file.IsAmong(arguments, u.disk) || namesDisk(strings.Join(arguments, " "), u.disk) && !diskfile.IsServer(id)
+	return u.file.IsAmong(arguments, u.disk) || job.NamesDisk(strings.Join(arguments, " "), u.disk) && !diskfile.IsServer(id)
 }
 
 // used reports whether the node is known to have served a guest from the disk.
@@ -141,7 +132,7 @@ func (u *diskUsers) among(descendants []process.ID) (users []leftover) {
 	for _, id := range descendants {
 		listed := slices.ContainsFunc(users, func(l leftover) bool { return l.PID == id.PID })
 		if !listed && (!u.used() || id.Busy() && !id.Forked()) && !id.Dying() && u.isNamedBy(id) {
-			users = append(users, leftover{id.PID, id.Name()})
+			users = append(users, leftover{PID: id.PID, Name: id.Name()})
 		}
 	}
 	return users
@@ -172,5 +163,5 @@ func (u *diskUsers) describe(pid int) leftover {
 	if !u.sharesPIDs() {
 		return leftover{PID: pid}
 	}
-	return leftover{pid, process.Of(pid).Name()}
+	return leftover{PID: pid, Name: process.Of(pid).Name()}
 }

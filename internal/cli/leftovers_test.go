@@ -2,12 +2,15 @@ package cli
 
 import (
 	"context"
+	"log/slog"
 	"os"
+	"os/exec"
 	"sync/atomic"
 	"testing"
 
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/process"
+	"swarmboot/test/must"
 )
 
 // compactingNode has a disk whose guest has gone, and whose overlay is still shrinking.
@@ -26,4 +29,23 @@ func TestCompactionIsNoUseOfAJobsDisk(t *testing.T) {
 	if left := users.await(t.Context(), func() []process.ID { return []process.ID{agent} }); len(left) > 0 || !users.fresh {
 		t.Errorf("the leftovers are %v, and the disk is %+v", left, users.disk)
 	}
+}
+
+// startClient returns the PID of a process that has an argument.
+func startClient(t *testing.T, argument string) int {
+	client := exec.CommandContext(t.Context(), "sh", "-c", "echo; read line", "sh", argument)
+	must.Get(client.StdinPipe())
+	started := must.Get(client.StdoutPipe())
+	must.Do(client.Start())
+	t.Cleanup(func() { _ = client.Wait() })
+	must.Get(started.Read([]byte{0}))
+	return client.Process.Pid
+}
+
+func serveNode(t *testing.T, node nodeapi.Node) nodeapi.Client {
+	data := must.Get(os.MkdirTemp("", "node")) // TempDir's paths can be too long for a socket
+	server := nodeapi.NewServer(node, slog.New(slog.DiscardHandler))
+	t.Cleanup(func() { server.Close(); os.RemoveAll(data) })
+	go server.Serve(must.Get(nodeapi.Listen(nodeapi.Socket(data), nil))) //nolint:errcheck // it is closed
+	return nodeapi.Client{Data: data}
 }

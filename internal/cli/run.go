@@ -4,34 +4,26 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/alecthomas/kong"
 
 	"swarmboot/internal/diskfile"
+	"swarmboot/internal/job"
+	"swarmboot/internal/job/supervisor"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/process"
-	"swarmboot/internal/platform/retry"
 )
-
-// forLastWord returns a context that leaves a command a second after a signal, to tell the node how it has ended.
-func forLastWord(signalled context.Context) (context.Context, func()) {
-	ctx, cancel := context.WithCancel(context.WithoutCancel(signalled))
-	stop := context.AfterFunc(signalled, func() { time.AfterFunc(time.Second, cancel) })
-	return ctx, func() { stop(); cancel() }
-}
 
 // untilCancelled returns a copy of e whose context ends with parent, or on any signal that cancels a job.
 func (e *env) untilCancelled(parent context.Context) (_ *env, stop func()) {
 	cancellable := *e
-	cancellable.ctx, stop = process.UntilStopped(parent)
+	cancellable.ctx, stop = supervisor.UntilStopped(parent)
 	return &cancellable, stop
 }
 
@@ -55,7 +47,7 @@ type runCommand struct {
 type runResult struct {
 	VM        string            `json:"vm"`
 	ExitCode  int               `json:"exit_code"`
-	Leftovers []leftover        `json:"leftovers,omitempty"`
+	Leftovers []job.Leftover    `json:"leftovers,omitempty"`
 	Trouble   []nodeapi.Trouble `json:"trouble"` // of the whole job, whereas a disk's figures start again with its node
 	Disk      *nodeapi.Disk     `json:"disk"`
 	Kept      *nodeapi.Disk     `json:"kept,omitempty"`
@@ -77,7 +69,7 @@ func (c *runCommand) Run(e *env, line *kong.Context) error {
 		}
 		defer stop()
 	}
-	if c.File == "" && c.Command.wantsFile() {
+	if c.File == "" && c.Command.parsed().WantsFile() {
 		c.File = verbatim(filepath.Join(os.TempDir(), "swarmboot-"+strings.ToLower(rand.Text()[:16])+".raw"))
 	}
 	c.forJob = true
@@ -85,8 +77,8 @@ func (c *runCommand) Run(e *env, line *kong.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := c.Command.checkFileOption(file); err != nil {
-		return err
+	if err := c.Command.parsed().CheckFileOption(string(file)); err != nil {
+		return wrongValue{err}
 	}
 	// A disk that may be committed must outlast a job that cannot reach its node, or is killed.
 	request := nodeapi.Attach{VM: vm, File: string(file), UntilExit: true, KeepOnFailure: c.KeepOnFailure || len(commits) > 0, Pending: c.Resume, Commits: len(commits) > 0}
@@ -97,39 +89,66 @@ func (c *runCommand) Run(e *env, line *kong.Context) error {
 	if file != "" {
 		defer removeFiles(context.WithoutCancel(e.ctx), e, &disk)
 	}
-	trouble := newTroubleLog(e, disk.VM)
-	code, left, err := c.runJob(e, disk, file, trouble)
-	if errors.Is(err, errNoVerdict) {
-		e.stderr.fail(err)
-		code = exitRetry
-		if commits[nodeapi.JobFailed] != nil { // the retry needs that name
-			commits[nodeapi.JobFailed] = nil
-		}
-	} else if err != nil {
-		c.end(e, disk, nodeapi.JobNotStarted, commits, trouble)
+	if err := c.checkDiskNames(disk.Names()); err != nil {
+		c.job(e, disk, file, commits).Abandon()
 		return err
 	}
-	if code == 0 && len(left) > 0 {
-		code = exitFailed
-		e.stderr.fail(errLeftovers(left))
+	return c.runJob(e, c.job(e, disk, file, commits))
+}
+
+// job describes the job that the flags ask for, on the disk that the node has given it.
+func (c *runCommand) job(e *env, disk nodeapi.Disk, file diskfile.Path, commits jobCommits) *job.Job {
+	form := forms(disk, file)
+	j := &job.Job{
+		Node: c.node(), Log: e.log, Disk: disk, Command: c.Command.parsed(), Resumed: c.Resume, KeepOnFailure: c.KeepOnFailure, Commits: commits.forJob(e),
+		Form: func(format, disk string) string { return form[qualified(format, disk)] },
+		Await: func(ctx context.Context, disk nodeapi.Disk, descendants func() []process.ID) []job.Leftover {
+			return (&diskUsers{node: c.node(), file: file, disk: disk}).await(ctx, descendants)
+		},
 	}
-	outcome := nodeapi.JobPassed
-	if code != 0 {
-		outcome = nodeapi.JobFailed
+	if file != "" {
+		j.Files = jobFiles{&c.diskFlags, file, disk}
+	}
+	return j
+}
+
+// jobFiles implements job.Files.
+type jobFiles struct {
+	flags *diskFlags
+	path  diskfile.Path
+	disk  nodeapi.Disk
+}
+
+func (f jobFiles) Serve(ctx context.Context) (func(), error) {
+	return f.flags.serveFiles(ctx, f.path, f.disk)
+}
+func (f jobFiles) Lost() string { return f.path.LostFile(f.disk) }
+
+// runJob runs the job to its end, and prints what became of it.
+func (c *runCommand) runJob(e *env, j *job.Job) error {
+	verdict, err := j.Run(e.ctx)
+	if err != nil {
+		j.Abandon()
+		return err
+	}
+	code := verdict.Code
+	if verdict.Overruled != nil {
+		e.stderr.fail(verdict.Overruled)
+		code = exitCode(verdict.Overruled)
 	}
 	if e.json {
 		fmt.Println() // the command's last line may be unfinished
 	}
-	ended := c.end(e, disk, outcome, commits, trouble)
-	if ended.commitErr != nil {
-		e.stderr.fail(ended.commitErr)
-		code = cmp.Or(code, exitCode(ended.commitErr))
+	ended := j.End(e.ctx, verdict)
+	if ended.CommitErr != nil {
+		e.stderr.fail(ended.CommitErr)
+		code = cmp.Or(code, exitCode(ended.CommitErr))
 	}
 	show := e.print
-	if ended.committed != "" {
+	if ended.Committed != "" {
 		show = e.printChange
 	}
-	err = show(runResult{disk.VM, code, left, trouble.told, cmp.Or(trouble.disk, &disk), ended.kept, ended.committed}, func(io.Writer) {})
+	err = show(runResult{j.Disk.VM, code, verdict.Leftovers, ended.Trouble, ended.Disk, ended.Kept, ended.Committed}, func(io.Writer) {})
 	if code != 0 {
 		return exitStatus(code)
 	}
@@ -172,7 +191,7 @@ func (c *runCommand) checkDisks() error {
 
 // checkDiskNames refuses a job that names a further disk which its VM lacks.
 func (c *runCommand) checkDiskNames(names []string) error {
-	for _, name := range append(c.Command.diskNames(), c.CommitDisk) {
+	for _, name := range append(c.Command.parsed().DiskNames(), c.CommitDisk) {
 		if _, err := nodeapi.FindDisk(names, name); err != nil {
 			return wrongValue{err}
 		}
@@ -180,174 +199,7 @@ func (c *runCommand) checkDiskNames(names []string) error {
 	return nil
 }
 
-// diskEnd is what became of a job's disk.
-type diskEnd struct {
-	kept      *nodeapi.Disk
-	committed string
-	commitErr error
-}
-
-// end gives the disk back, and commits it if the outcome calls for that.
-func (c *runCommand) end(e *env, disk nodeapi.Disk, outcome nodeapi.Outcome, commits jobCommits, trouble *troubleLog) (end diskEnd) {
-	if outcome != nodeapi.JobPassed { // a signal may have ended the job, so only another cuts its end short
-		var stop func()
-		e, stop = e.untilCancelled(context.Background())
-		defer stop()
-	}
-	commit := commits[outcome]
-	request := nodeapi.Detach{VM: disk.VM, ID: disk.ID, Outcome: outcome}
-	if commit != nil && outcome == nodeapi.JobPassed {
-		request.Outcome, request.Keep = "", true
-	}
-	detached, err := c.report(e, request, trouble)
-	end.kept = detached.Kept
-	if commit != nil {
-		if err == nil {
-			err = commitKept(e, commit, end.kept, outcome, trouble.told)
-		}
-		if err == nil {
-			end.committed = commit.Name
-		} else {
-			end.commitErr = fmt.Errorf("committing the disk of VM %s as %s: %w", disk.VM, commit.Name, err)
-		}
-	}
-	if len(commits) > 0 && end.kept != nil && end.kept.ID == disk.ID {
-		wanted := c.KeepOnFailure && outcome != nodeapi.JobPassed || end.commitErr != nil
-		released, _, err := c.tellNode(e, nodeapi.Detach{VM: disk.VM, ID: disk.ID, Release: true, Discard: !wanted})
-		if err == nil {
-			end.kept = released.Kept
-		}
-	}
-	if end.kept != nil {
-		e.log.Info("the disk is kept until detach --discard", "vm", disk.VM, "uri", end.kept.URI)
-	}
-	return end
-}
-
-var errNoVerdict = errors.New("the command exited with 0, but only the node can tell whether it has left a guest outside its container")
-
-// runJob returns once the command and all that it started have ended. Any error but errNoVerdict means that it did not start.
-func (c *runCommand) runJob(e *env, disk nodeapi.Disk, file diskfile.Path, trouble *troubleLog) (code int, left []leftover, err error) {
-	if err := c.checkDiskNames(disk.Names()); err != nil {
-		return 0, nil, err
-	}
-	if file != "" {
-		stopServing, err := c.serveFiles(e.ctx, file, disk)
-		if err != nil {
-			return 0, nil, err
-		}
-		defer stopServing()
-		defer func() { // after the watch has ended
-			if lost := file.LostFile(disk); lost != "" {
-				trouble.tell(nodeapi.Trouble{Kind: nodeapi.Lost, Message: "the file " + lost + " was unmounted, or its server ended, while the job ran"})
-			}
-		}()
-	}
-	stopWatching := sync.OnceFunc(trouble.watch(c.node(), disk.ID))
-	defer stopWatching()
-	running, stopReporting := context.WithCancel(context.Background())
-	defer stopReporting()
-	var unheard error // why the node could not say whether the job has left a guest
-	code, err = process.Run(e.ctx, c.Command.withDisk(e, disk, file), process.Hooks{
-		Started: func() {
-			if c.Resume {
-				go c.reportStart(running, disk.VM)
-			}
-		},
-		Succeeded: func(descendants func() []process.ID) {
-			stopWatching()
-			if e.ctx.Err() != nil { // a job that was told to stop has failed already
-				return
-			}
-			users := diskUsers{node: c.node(), file: file, disk: *cmp.Or(trouble.disk, &disk)}
-			// Only the node sees guests outside a job's container. For a commit it refuses a disk in use anyway, and a cancel here would delete that.
-			if users.disk.Job != 0 && !users.sharesPIDs() && c.Commit == "" {
-				unheard = c.awaitNode(e, disk.VM)
-			}
-			left = users.await(e.ctx, descendants)
-		},
-	})
-	if unheard != nil && code == 0 && len(left) == 0 {
-		return 0, nil, fmt.Errorf("%w: %w", errNoVerdict, unheard)
-	}
-	// A server that ended before the node was back would count as a guest that had lost its disk. The job has its verdict by now, so a cancel stops only the commit.
-	if file != "" && c.Commit != "" && err == nil && code == 0 {
-		_ = c.awaitNode(e, disk.VM) // the job's end reports a node that stays away
-	}
-	return code, left, err
-}
-
-func (c *runCommand) awaitNode(e *env, vm string) error {
-	_, err := overRestart(e.ctx, e, time.Time{}, func() (*nodeapi.Disk, error) { return c.node().Disk(e.ctx, vm) })
-	return err
-}
-
-// reportStart tries until the node has heard. Until then the node would leave the disk as it was, if this process vanished.
-func (c *runCommand) reportStart(ctx context.Context, vm string) {
-	for again := true; again; {
-		_, err := c.node().Start(ctx, nodeapi.Start{VM: vm})
-		again = err != nil && !errors.Is(err, nodeapi.NoDisk) && retry.Sleep(ctx, lookEvery)
-	}
-}
-
-// tellNode logs a failure, after which the node ends the tenancy anyway, once it sees that this process has gone.
-func (c *runCommand) tellNode(e *env, request nodeapi.Detach) (result nodeapi.Detached, tries int, err error) {
-	ctx, cancel := forLastWord(e.ctx)
-	defer cancel()
-	result, err = overRestart(ctx, e, time.Time{}, func() (nodeapi.Detached, error) {
-		tries++
-		return c.node().Detach(ctx, request)
-	})
-	if err != nil && request.Outcome == nodeapi.JobPassed || request.Release && request.Discard && errors.Is(err, nodeapi.NodeDown) {
-		err = errors.Join(err, c.node().NotePassed(request.ID))
-	}
-	if err != nil {
-		e.log.Warn("leaving the disk to the node", "vm", request.VM, "err", err)
-	}
-	return result, tries, err
-}
-
-// report tells the node how the job ended, and takes its last word on the job's trouble.
-func (c *runCommand) report(e *env, request nodeapi.Detach, trouble *troubleLog) (nodeapi.Detached, error) {
-	ctx, cancel := forLastWord(e.ctx)
-	defer cancel()
-	if request.Outcome == nodeapi.JobFailed { // the detach may fail with the host's disk, and then says nothing of the job's
-		_ = trouble.look(ctx, c.node(), request.ID) // the detach notices a node that is away
-	}
-	result, tries, err := c.tellNode(e, request)
-	if request.Outcome == nodeapi.JobFailed {
-		trouble.jobFailed(tries > 1 || errors.Is(err, nodeapi.NodeDown))
-	}
-	trouble.see(result.Disk)
-	switch {
-	case err != nil:
-	case result.Kept != nil:
-		if request.Outcome != nodeapi.JobNotStarted { // which gives the disk its former ID back
-			trouble.follow(ctx, c.node(), result.Kept, request.ID)
-		}
-	case !result.Existed && tries == 1: // an earlier try may have ended it
-		trouble.follow(ctx, c.node(), nil, request.ID)
-	}
-	return result, err
-}
-
-// overRestart repeats a call while the node is down, for as long as a restart takes or until waitEnds. Until then, a node that has held
-// the call for a while has come back, and may restart again.
+// overRestart is nodeapi.OverRestart with the command's log.
 func overRestart[Out any](ctx context.Context, e *env, waitEnds time.Time, call func() (Out, error)) (Out, error) {
-	out, err := call()
-	deadline := time.Now().Add(nodeapi.Timeout)
-	mayReturn := func() bool {
-		return errors.Is(err, nodeapi.NodeDown) && (time.Now().Before(waitEnds) || time.Now().Before(deadline) && !errors.Is(err, nodeapi.ErrGaveUp))
-	}
-	if mayReturn() {
-		e.log.Info("waiting for the node", "at_most", max(nodeapi.Timeout, time.Until(waitEnds).Round(time.Second)), "err", err)
-	}
-	for mayReturn() && retry.Sleep(ctx, redialEvery) {
-		began := time.Now()
-		out, err = call()
-		if now := time.Now(); now.Sub(began) > time.Second && now.Before(waitEnds) {
-			deadline = now.Add(nodeapi.Timeout)
-		}
-	}
-	return out, err
+	return nodeapi.OverRestart(ctx, e.log, waitEnds, call)
 }

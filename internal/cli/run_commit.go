@@ -1,21 +1,18 @@
 package cli
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"runtime"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/alecthomas/kong"
 
 	"swarmboot/internal/cli/config"
+	"swarmboot/internal/job"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/keys"
-	"swarmboot/internal/platform/retry"
 )
 
 // jobCommitFlags have a job's disk published as it ends. The rest of the settings are those of the command `commit`,
@@ -106,30 +103,16 @@ func parseCommit(arguments []string, outcome nodeapi.Outcome) (*commitCommand, e
 	return commit, err
 }
 
-// commitKept publishes the disk that the job has left, unless e's context has ended. That of a job that passed needs the node's
-// word that it is whole, and no trouble that only this process has seen.
-func commitKept(e *env, commit *commitCommand, kept *nodeapi.Disk, outcome nodeapi.Outcome, seen []nodeapi.Trouble) error {
-	runtime.GOMAXPROCS(usualProcessors)
-	if kept == nil {
-		return cmp.Or(checkWhole(seen), errors.New("the node did not hand over the job's disk"))
+// forJob returns the commits as the job makes them.
+func (commits jobCommits) forJob(e *env) map[nodeapi.Outcome]job.Commit {
+	all := map[nodeapi.Outcome]job.Commit{}
+	for outcome, commit := range commits {
+		all[outcome] = job.Commit{Name: commit.Name, Publish: func(ctx context.Context, id string, judge func([]nodeapi.Trouble) error) error {
+			runtime.GOMAXPROCS(usualProcessors)
+			committing := *e
+			committing.ctx = ctx
+			return commit.commit(&committing, id, judge)
+		}}
 	}
-	if e.ctx.Err() != nil {
-		return retry.Later(fmt.Errorf("the job was cancelled: %w", context.Cause(e.ctx)))
-	}
-	judge := func(trouble []nodeapi.Trouble) error {
-		if outcome != nodeapi.JobPassed {
-			return nil
-		}
-		return checkWhole(slices.Concat(seen, trouble))
-	}
-	_, err := overRestart(e.ctx, e, time.Time{}, func() (struct{}, error) { return struct{}{}, commit.commit(e, kept.ID, judge) })
-	return err
-}
-
-// checkWhole refuses to make the next image from a disk that failed its guest, since a command may exit with 0 all the same.
-func checkWhole(trouble []nodeapi.Trouble) error {
-	if i := slices.IndexFunc(trouble, nodeapi.Trouble.Harms); i >= 0 {
-		return fmt.Errorf("the disk may be incomplete: %s", trouble[i].Message)
-	}
-	return nil
+	return all
 }

@@ -1,6 +1,7 @@
 package nodeapi
 
 import (
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -86,4 +87,12 @@ func (d Disk) IsAwaitedThroughLinksBy(arguments []string, reached string, away t
 		}
 	}
 	return true
+}
+
+// CheckWhole refuses to make the next image from a disk that failed its guest, since a command may exit with 0 all the same.
+func CheckWhole(trouble []Trouble) error {
+	if i := slices.IndexFunc(trouble, Trouble.Harms); i >= 0 {
+		return fmt.Errorf("the disk may be incomplete: %s", trouble[i].Message)
+	}
+	return nil
 }

@@ -1,42 +1,17 @@
 package process
 
 import (
-	"errors"
-	"fmt"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
-	"syscall"
-	"time"
 
 	"github.com/prometheus/procfs"
-	"golang.org/x/sys/unix"
 )
 
-const (
-	// killTimeout is for a process to give back a large guest's memory. One that waits for a dead device never ends.
-	killTimeout  = 10 * time.Second
-	killPoll     = 5 * time.Millisecond
-	endingCgroup = "swarmboot-ending-"
-)
-
-// adoptOrphans keeps every process that we start, however indirectly, among our descendants.
-func adoptOrphans() error {
-	return os.NewSyscallError("prctl", unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0))
-}
-
-// descendants lists our living children that started at that tick or later, and all that descend from them, parents first.
-func descendants(since uint64) []ID { return descendantsOf(os.Getpid(), since) }
-
-// Descendants lists the living processes that descend from it.
-func (id ID) Descendants() []ID { return descendantsOf(id.PID, id.Start) }
-
-func descendantsOf(ancestor int, since uint64) (found []ID) {
-	children := byParent(since)
-	for parents := []ID{{PID: ancestor}}; len(parents) > 0; parents = parents[1:] {
+// Descendants lists the living processes that descend from it, parents first.
+func (id ID) Descendants() (found []ID) {
+	children := byParent(id.Start)
+	for parents := []ID{id}; len(parents) > 0; parents = parents[1:] {
 		next := children[parents[0].PID]
 		delete(children, parents[0].PID)
 		found, parents = append(found, next...), append(parents, next...)
@@ -52,7 +27,7 @@ func Younger() []ID {
 
 // byParent lists the processes that started at that tick or later, under their parents' PIDs.
 func byParent(since uint64) map[int][]ID {
-	if !procIsOurs() {
+	if !ProcIsOurs() {
 		return nil
 	}
 	all, _ := procfs.AllProcs() // the caller tries again
@@ -65,108 +40,8 @@ func byParent(since uint64) map[int][]ID {
 	return children
 }
 
-// procIsOurs is false if /proc numbers the processes of another namespace.
-func procIsOurs() bool {
+// ProcIsOurs is false if /proc numbers the processes of another namespace.
+func ProcIsOurs() bool {
 	self, err := procfs.Self()
 	return err == nil && self.PID == os.Getpid()
-}
-
-// signal sends a signal to the process, and never to a later one that has the same PID.
-func (id ID) signal(s syscall.Signal) error {
-	p, err := os.FindProcess(id.PID) // holds on to the process
-	if err != nil {
-		return err
-	}
-	defer p.Release() //nolint:errcheck // it only closes a descriptor
-	if !id.Alive() {
-		return nil
-	}
-	return p.Signal(s)
-}
-
-func signalAll(ids []ID, signals ...syscall.Signal) {
-	for _, id := range ids {
-		for _, s := range signals {
-			_ = id.signal(s) // killDescendants follows
-		}
-	}
-}
-
-// killDescendants kills until none remain, since a process may start another meanwhile. It names those that it must leave.
-func killDescendants(since uint64, remain func() bool) {
-	for deadline := time.Now().Add(killTimeout); remain(); time.Sleep(killPoll) {
-		late := time.Now().After(deadline)
-		for _, id := range descendants(since) {
-			err := id.signal(syscall.SIGKILL)
-			if errors.Is(err, syscall.EPERM) {
-				err = killByCgroup(id.PID)
-			}
-			if late {
-				complain(errors.Join(fmt.Errorf("process %d of the job could not be ended", id.PID), err))
-			}
-		}
-		if late {
-			return
-		}
-	}
-}
-
-// killByCgroup ends a process that has become a user whom we may not signal. Whoever owns a cgroup may end all that is in it.
-func killByCgroup(pid int) error {
-	own, err := ownCgroup()
-	if err != nil {
-		return err
-	}
-	dir := filepath.Join(own, endingCgroup+strconv.Itoa(pid))
-	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, os.ErrExist) {
-		return fmt.Errorf("it belongs to another user, and the job's cgroup is not delegated: %w", err)
-	}
-	err = os.WriteFile(filepath.Join(dir, "cgroup.procs"), []byte(strconv.Itoa(pid)), 0)
-	if err == nil {
-		err = os.WriteFile(filepath.Join(dir, "cgroup.kill"), []byte("1"), 0)
-	}
-	if err != nil {
-		_ = os.Remove(dir) // the caller tries again
-		return err
-	}
-	removeCgroup(dir)
-	return nil
-}
-
-// removeEndingCgroups clears up after a supervisor that was killed in the middle of killByCgroup.
-func removeEndingCgroups() {
-	own, err := ownCgroup()
-	if err != nil {
-		return
-	}
-	entries, _ := os.ReadDir(own)
-	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), endingCgroup) {
-			removeCgroup(filepath.Join(own, entry.Name()))
-		}
-	}
-}
-
-// removeCgroup waits for the processes in it to finish dying.
-func removeCgroup(dir string) {
-	for deadline := time.Now().Add(killTimeout); errors.Is(os.Remove(dir), syscall.EBUSY) && time.Now().Before(deadline); {
-		time.Sleep(killPoll)
-	}
-}
-
-// ownCgroup returns our folder in the hierarchy of version 2.
-func ownCgroup() (string, error) {
-	self, err := procfs.Self()
-	if err != nil {
-		return "", err
-	}
-	groups, groupsErr := self.Cgroups()
-	mounts, mountsErr := self.MountInfo()
-	group := slices.IndexFunc(groups, func(g procfs.Cgroup) bool { return g.HierarchyID == 0 })
-	mount := slices.IndexFunc(mounts, func(m *procfs.MountInfo) bool { return m.FSType == "cgroup2" })
-	if group < 0 || mount < 0 {
-		return "", errors.Join(errors.New("it belongs to another user, and there is no cgroup of version 2"), groupsErr, mountsErr)
-	}
-	below, err := filepath.Rel(mounts[mount].Root, groups[group].Path)
-	return filepath.Join(mounts[mount].MountPoint, below), err
 }

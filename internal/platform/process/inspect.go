@@ -7,8 +7,6 @@ import (
 	"strings"
 
 	"github.com/prometheus/procfs"
-
-	"swarmboot/internal/platform/lazy"
 )
 
 // The kernel's flags PF_EXITING and PF_FORKNOEXEC.
@@ -16,7 +14,7 @@ const exiting, forkedWithoutExec = 0x4, 0x40
 
 // Name is that of the process's program, cut to 15 bytes, or "" if it has gone or is hidden.
 func (id ID) Name() string {
-	stat, _ := statOf(id.PID)
+	stat, _ := Stat(id.PID)
 	return stat.Comm
 }
 
@@ -33,7 +31,7 @@ func (id ID) Busy() bool {
 
 // Dying reports whether the process is on its way out. A large guest gives its memory back for seconds before its sockets close.
 func (id ID) Dying() bool {
-	if stat, _ := statOf(id.PID); stat.Flags&exiting == 0 {
+	if stat, _ := Stat(id.PID); stat.Flags&exiting == 0 {
 		return false
 	}
 	threads := id.threads()
@@ -42,7 +40,7 @@ func (id ID) Dying() bool {
 
 // Forked reports whether the process still runs its parent's program, as a subshell does.
 func (id ID) Forked() bool {
-	stat, _ := statOf(id.PID)
+	stat, _ := Stat(id.PID)
 	return stat.Flags&forkedWithoutExec != 0
 }
 
@@ -50,7 +48,7 @@ func (id ID) Forked() bool {
 // A daemon forks twice, so a parent that is exiting may stand between the two.
 func (id ID) ForkedFromInit() bool {
 	for p := id; p.Forked(); {
-		stat, _ := statOf(p.PID)
+		stat, _ := Stat(p.PID)
 		p = Of(stat.PPID)
 		if parent, err := procfs.NewProc(p.PID); err == nil {
 			if status, _ := parent.NewStatus(); len(status.NSpids) > 1 && status.NSpids[len(status.NSpids)-1] == 1 {
@@ -61,18 +59,6 @@ func (id ID) ForkedFromInit() bool {
 	return false
 }
 
-// sleepingThread matches the status of a process whose only thread sleeps with no signal pending. Its group is how often it has slept.
-var sleepingThread = lazy.Regexp(`(?ms)^State:\s+S.*^Threads:\s+1$.*^ShdPnd:\s+0+$.*^voluntary_ctxt_switches:\s+([1-9]\d*)$`)
-
-// currentSleep names the sleep that a process with one thread is in, or is "". To handle a signal, it must wake from that.
-func currentSleep(pid int) string {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid)) // it then does not match
-	if match := sleepingThread().FindSubmatch(status); match != nil {
-		return string(match[1])
-	}
-	return ""
-}
-
 func (id ID) threads() (stats []procfs.ProcStat) {
 	threads, _ := procfs.AllThreads(id.PID) // it may have gone, or be hidden
 	for _, thread := range threads {
@@ -81,4 +67,10 @@ func (id ID) threads() (stats []procfs.ProcStat) {
 		}
 	}
 	return stats
+}
+
+// DiedBeforeExec takes a child's flags once its descriptors have closed, which they do on the way through exec and on the way out.
+// Some kernels clear PF_FORKNOEXEC only after the first, and all set PF_EXITING before the second.
+func DiedBeforeExec(flags uint) bool {
+	return flags&exiting != 0 && flags&forkedWithoutExec != 0
 }

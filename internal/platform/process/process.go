@@ -1,4 +1,4 @@
-// Package process names the processes on this host in a way that outlasts the one who asks, and runs jobs.
+// Package process names the processes on this host in a way that outlasts the one who asks, and says what /proc knows of them.
 package process
 
 import (
@@ -81,7 +81,7 @@ func (id ID) OutOfSight() bool { return agree(id.Boot, Boot()) && !agree(id.Name
 
 // Of identifies the process that has a PID now.
 func Of(pid int) ID {
-	stat, _ := statOf(pid)
+	stat, _ := Stat(pid)
 	return ID{Boot: Boot(), PID: pid, Start: onHostsClock(stat.Starttime), Namespace: Namespace()}
 }
 
@@ -125,7 +125,7 @@ func (id ID) Alive() bool {
 	if id.OutOfSight() {
 		return true
 	}
-	stat, err := statOf(id.PID)
+	stat, err := Stat(id.PID)
 	if err != nil {
 		return !errors.Is(syscall.Kill(id.PID, 0), syscall.ESRCH)
 	}
@@ -133,7 +133,8 @@ func (id ID) Alive() bool {
 	return !ended && (agree(id.Start, onHostsClock(stat.Starttime)) || id.Start == stat.Starttime) // 0.5.0 noted the second
 }
 
-func statOf(pid int) (procfs.ProcStat, error) {
+// Stat reads the status line of a process from /proc.
+func Stat(pid int) (procfs.ProcStat, error) {
 	process, err := procfs.NewProc(pid)
 	if err != nil {
 		return procfs.ProcStat{}, err

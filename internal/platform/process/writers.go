@@ -60,7 +60,7 @@ func mapsForWriting(p procfs.Proc, test FileTest) bool {
 func HiddenWriter(path string, written time.Time) (ID, bool) {
 	tick := int64(Now().Ticks) - int64(time.Since(written)/Tick) - 1 // rounded down
 	var callers [][]string
-	for stat, err := statOf(os.Getpid()); err == nil; stat, err = statOf(stat.PPID) {
+	for stat, err := Stat(os.Getpid()); err == nil; stat, err = Stat(stat.PPID) {
 		callers = append(callers, ID{PID: stat.PID}.Arguments())
 	}
 	return find(func(p procfs.Proc) bool {

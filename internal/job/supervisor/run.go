@@ -1,4 +1,4 @@
-package process
+package supervisor
 
 import (
 	"context"
@@ -6,6 +6,8 @@ import (
 	"os/signal"
 	"syscall"
 	"time"
+
+	"swarmboot/internal/platform/process"
 )
 
 // A sender may address us and the command in separate calls, as timeout(1) and systemd do.
@@ -16,7 +18,7 @@ const signalSpread = 50 * time.Millisecond
 type Hooks struct {
 	Started func()
 	// Succeeded is called if the command exits with 0. What it has left behind runs on until the call returns, and leftovers lists that.
-	Succeeded func(leftovers func() []ID)
+	Succeeded func(leftovers func() []process.ID)
 }
 
 // Run runs a job in this process's stead. The command gets each of our signals once, and everything
@@ -34,7 +36,7 @@ func Run(ctx context.Context, cmd *exec.Cmd, hooks Hooks) (code int, err error) 
 	if ctx.Err() != nil {
 		return 0, context.Cause(ctx)
 	}
-	job, err := startSupervisor(cmd, shelter.group(), hooks)
+	job, err := startKeeper(cmd, shelter.group(), hooks)
 	if err != nil {
 		return 0, err
 	}
@@ -50,7 +52,7 @@ func Run(ctx context.Context, cmd *exec.Cmd, hooks Hooks) (code int, err error) 
 			time.Sleep(signalSpread)
 			batch := setOf(first.(syscall.Signal)) | collect(signals)
 			received |= batch
-			job.send(supervisorOrder{Signals: batch &^ echoes, WitnessMissed: witness.missed(batch)})
+			job.send(keeperOrder{Signals: batch &^ echoes, WitnessMissed: witness.missed(batch)})
 			echoes &^= batch
 		case <-due:
 			hearTerminal()

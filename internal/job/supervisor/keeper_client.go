@@ -1,4 +1,4 @@
-package process
+package supervisor
 
 import (
 	"cmp"
@@ -14,11 +14,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"swarmboot/internal/platform/process"
 	"swarmboot/internal/platform/retry"
 )
 
-// supervisorClient is Run's side of a supervisor.
-type supervisorClient struct {
+// keeperClient is Run's side of a keeper.
+type keeperClient struct {
 	sending sync.Mutex
 	orders  *gob.Encoder
 	ended   chan ending
@@ -30,8 +31,8 @@ type ending struct {
 	err     error
 }
 
-// startSupervisor starts a supervisor with cmd's files, folder and environment, and has it start the command.
-func startSupervisor(cmd *exec.Cmd, group int, hooks Hooks) (*supervisorClient, error) {
+// startKeeper starts a keeper with cmd's files, folder and environment, and has it start the command.
+func startKeeper(cmd *exec.Cmd, group int, hooks Hooks) (*keeperClient, error) {
 	if cmd.Err != nil {
 		return nil, cmd.Err
 	}
@@ -56,16 +57,16 @@ func startSupervisor(cmd *exec.Cmd, group int, hooks Hooks) (*supervisorClient, 
 	if err != nil {
 		return nil, retry.Later(errors.Join(err, line.Close()))
 	}
-	c := &supervisorClient{orders: gob.NewEncoder(line), ended: make(chan ending, 1)}
-	_ = c.orders.Encode(startOrder{cmd.Path, cmd.Args, cmd.Environ(), group}) // if the supervisor has died, await finds out
+	c := &keeperClient{orders: gob.NewEncoder(line), ended: make(chan ending, 1)}
+	_ = c.orders.Encode(startOrder{cmd.Path, cmd.Args, cmd.Environ(), group}) // if the keeper has died, await finds out
 	go func() { c.ended <- c.await(guard, line, hooks) }()
 	return c, nil
 }
 
 // await returns once both helpers have gone.
-func (c *supervisorClient) await(guard *exec.Cmd, line *os.File, hooks Hooks) ending {
+func (c *keeperClient) await(guard *exec.Cmd, line *os.File, hooks Hooks) ending {
 	defer line.Close()
-	id := Of(guard.Process.Pid)
+	id := process.Of(guard.Process.Pid)
 	reports := gob.NewDecoder(line)
 	start, end := report{}, report{}
 	startErr := reports.Decode(&start)
@@ -76,7 +77,7 @@ func (c *supervisorClient) await(guard *exec.Cmd, line *os.File, hooks Hooks) en
 	if endErr == nil && failIfStopped(end.Code, end.Signals) == 0 {
 		hooks.Succeeded(end.leftovers)
 	}
-	c.send(supervisorOrder{EndLeftovers: true})
+	c.send(keeperOrder{EndLeftovers: true})
 	_, _ = io.Copy(io.Discard, line) // a reset is as good as an end
 	guardErr := guard.Wait()
 	if guardErr != nil { // both may have been killed
@@ -89,24 +90,24 @@ func (c *supervisorClient) await(guard *exec.Cmd, line *os.File, hooks Hooks) en
 		return ending{err: retry.Later(errors.New(start.Failure))}
 	case start.Failure != "":
 		return ending{err: errors.New(start.Failure)}
-	case endErr != nil: // the supervisor's end has killed the command
+	case endErr != nil: // the keeper's end has killed the command
 		return ending{code: 128 + int(syscall.SIGKILL)}
 	}
 	return ending{code: end.Code, signals: end.Signals}
 }
 
 // leftovers lists the job's processes that still run. If /proc cannot list them, one with no PID stands for them all.
-func (r report) leftovers() []ID {
+func (r report) leftovers() []process.ID {
 	if r.Adopter == 0 {
 		return nil
 	}
-	if !procIsOurs() {
-		return []ID{{}}
+	if !process.ProcIsOurs() {
+		return []process.ID{{}}
 	}
-	return descendantsOf(r.Adopter, 0)
+	return process.ID{PID: r.Adopter}.Descendants()
 }
 
-func (c *supervisorClient) send(order supervisorOrder) {
+func (c *keeperClient) send(order keeperOrder) {
 	c.sending.Lock()
 	defer c.sending.Unlock()
 	_ = c.orders.Encode(order) // the job may just have ended

@@ -1,4 +1,4 @@
-package cli
+package job
 
 import (
 	"context"
@@ -13,9 +13,6 @@ import (
 	"swarmboot/internal/node/clients"
 	"swarmboot/internal/node/hypervisor"
 	"swarmboot/internal/node/nodeapi"
-	"swarmboot/internal/origin/originapi"
-	"swarmboot/internal/origin/originclient"
-	"swarmboot/internal/platform/retry"
 	"swarmboot/test/must"
 )
 
@@ -75,11 +72,9 @@ func serveNode(t *testing.T, node nodeapi.Node) nodeapi.Client {
 }
 
 func TestAFailedJobHearsOfItsTroubleEvenIfItsDetachFails(t *testing.T) {
-	var c runCommand
-	c.Data = serveNode(t, sickNode{}).Data
-	e := &env{log: slog.New(slog.DiscardHandler)}
-	trouble := newTroubleLog(e, "vm")
-	c.end(e, nodeapi.Disk{VM: "vm", ID: "id"}, nodeapi.JobFailed, nil, trouble)
+	j := Job{Node: serveNode(t, sickNode{}), Log: slog.New(slog.DiscardHandler), Disk: nodeapi.Disk{VM: "vm", ID: "id"}}
+	trouble := j.troubleLog()
+	j.End(t.Context(), Verdict{Code: 1})
 	if len(trouble.told) != 1 || trouble.told[0].Kind != nodeapi.FailedWrites {
 		t.Errorf("the job heard of %v", trouble.told)
 	}
@@ -95,7 +90,7 @@ func TestARestartTooQuickForAFailedDialIsNoticed(t *testing.T) {
 	}
 	start(time.Now().Add(-time.Hour))
 	for restarts := range 2 {
-		trouble := newTroubleLog(&env{log: slog.New(slog.DiscardHandler)}, "vm")
+		trouble := newTroubleLog(slog.New(slog.DiscardHandler), "vm")
 		stop := trouble.watch(node, "id")
 		if restarts > 0 {
 			start(time.Now())
@@ -119,14 +114,6 @@ func TestAClientHasWaitedForItsNodeOnlyIfItsArgumentsSaySo(t *testing.T) {
 		l := &troubleLog{unheard: true, disk: &nodeapi.Disk{URI: uri, Socket: export.Socket, VhostUser: vhostUser, Processes: []clients.Client{client}}}
 		if l.noteReturn(); l.unheard == waits {
 			t.Errorf("with %s, it counts as back: %v", argument, !l.unheard)
-		}
-	}
-}
-
-func TestAWarmingThatFailsOnlyForAbsentHostsIsWorthRepeating(t *testing.T) {
-	for other, want := range map[string]bool{originapi.WarmCrowded: true, "its disk has failed": false} {
-		if err := judgeWarming(originclient.Warming{Failed: map[string]string{"a": originapi.WarmCrowded, "b": other}}); err == nil || retry.Worthwhile(err) != want {
-			t.Errorf("beside %q, got %v", other, err)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package process
+package supervisor
 
 import (
 	"encoding/gob"
@@ -11,12 +11,14 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"swarmboot/internal/platform/process"
 )
 
-// guard starts the supervisor, and ends the job if the supervisor fails or Run's process goes.
+// guard starts the keeper, and ends the job if the keeper fails or Run's process goes.
 func guard(line *os.File) (code int) {
 	catch()
-	supervisor, err := startGuarded(line)
+	keeper, err := startGuarded(line)
 	if err != nil {
 		_ = gob.NewEncoder(line).Encode(failureReport(err)) // Run may have gone
 		return 1
@@ -24,16 +26,16 @@ func guard(line *os.File) (code int) {
 	done := make(chan int, 2)
 	go func() {
 		var status syscall.WaitStatus
-		_, _ = syscall.Wait4(supervisor, &status, 0, nil) // it is our child, and our handlers restart the call
+		_, _ = syscall.Wait4(keeper, &status, 0, nil) // it is our child, and our handlers restart the call
 		done <- exitCode(status)
 	}()
-	go func() { // the supervisor would notice too, unless it is stopped with its group
+	go func() { // the keeper would notice too, unless it is stopped with its group
 		for hangUp := []unix.PollFd{{Fd: int32(line.Fd()), Events: unix.POLLRDHUP}}; hangUp[0].Revents == 0; {
 			_, _ = unix.Poll(hangUp, -1) // a signal interrupts it
 		}
 		// Under nohup it gets time to give the terminal back, which cannot be done from our session.
 		for end := time.Now().Add(graceTime); signal.Ignored(syscall.SIGHUP) && time.Now().Before(end); time.Sleep(killPoll) {
-			if stat, _ := statOf(supervisor); stat.State == "T" {
+			if stat, _ := process.Stat(keeper); stat.State == "T" {
 				break
 			}
 		}
@@ -47,8 +49,8 @@ func guard(line *os.File) (code int) {
 	return code
 }
 
-// startGuarded leaves the supervisor in Run's process group, and has it wait until we are out of that.
-func startGuarded(line *os.File) (supervisor int, err error) {
+// startGuarded leaves the keeper in Run's process group, and has it wait until we are out of that.
+func startGuarded(line *os.File) (keeper int, err error) {
 	var gate [2]int
 	if err := errors.Join(adoptOrphans(), os.NewSyscallError("pipe", unix.Pipe(gate[:]))); err != nil {
 		return 0, err
@@ -56,15 +58,9 @@ func startGuarded(line *os.File) (supervisor int, err error) {
 	defer unix.Close(gate[0])
 	defer unix.Close(gate[1])
 	unix.CloseOnExec(gate[1])
-	supervisor, err = spawn(thisProgram, []string{supervisorName, strconv.Itoa(int(line.Fd())), strconv.Itoa(gate[0])}, os.Environ(), nil)
+	keeper, err = spawn(thisProgram, []string{keeperName, strconv.Itoa(int(line.Fd())), strconv.Itoa(gate[0])}, os.Environ(), nil)
 	_, _ = unix.Setsid() // only a group's leader would be refused
-	return supervisor, err
-}
-
-// diedBeforeExec takes a child's flags once its descriptors have closed, which they do on the way through exec and on the way out.
-// Some kernels clear PF_FORKNOEXEC only after the first, and all set PF_EXITING before the second.
-func diedBeforeExec(flags uint) bool {
-	return flags&exiting != 0 && flags&forkedWithoutExec != 0
+	return keeper, err
 }
 
 // spawn starts a child with every descriptor that we inherited, such as a tap device, under its number.
@@ -73,7 +69,7 @@ func spawn(path string, args, env []string, sys *syscall.SysProcAttr) (pid int, 
 	if err != nil {
 		return 0, &os.PathError{Op: "fork/exec", Path: path, Err: err}
 	}
-	if stat, err := statOf(pid); err == nil && stat.PPID == os.Getpid() && diedBeforeExec(stat.Flags) { // which ForkExec takes for success
+	if stat, err := process.Stat(pid); err == nil && stat.PPID == os.Getpid() && process.DiedBeforeExec(stat.Flags) { // which ForkExec takes for success
 		return 0, fmt.Errorf("a signal came before %s started", path)
 	}
 	return pid, nil

@@ -1,4 +1,4 @@
-package process
+package supervisor
 
 import (
 	"fmt"
@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"swarmboot/internal/platform/process"
 	"swarmboot/test/must"
 )
 
@@ -36,7 +37,7 @@ func TestASignalToTheRunnersChildrenNeitherHidesNorMakesACancel(t *testing.T) {
 	t.Parallel()
 	for s, want := range map[syscall.Signal]int{syscall.SIGTERM: 7, syscall.SIGUSR1: 0} {
 		r := startRunner(t, `trap "exit 7" TERM; trap "exit 0" USR1; echo $PPID; for _ in $(seq 1000); do sleep 0.01; done; exit 9`)
-		r.supervisor()
+		r.keeper()
 		toChildren(r, syscall.SIGTERM)
 		toRunner(r, s)
 		if got := r.exitCode(); got != want {
@@ -61,7 +62,7 @@ func TestASignalToEveryProcessOfAProgramReachesTheCommand(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r := startRunner(t, `trap "exit 7" TERM; echo $PPID; for _ in $(seq 2000); do sleep 0.01; done; exit 9`)
-			r.supervisor()
+			r.keeper()
 			if toCat != 0 {
 				before := childrenOf(r.Process.Pid)
 				toDescendants(t, r.Process.Pid, "/bin/cat", toCat)
@@ -81,19 +82,19 @@ func TestASignalToEveryProcessOfAProgramReachesTheCommand(t *testing.T) {
 func TestAHostWithoutCatPassesEachSignalOnOnce(t *testing.T) {
 	t.Parallel()
 	r := startRunner(t, `echo $PPID; exec "$SELF" as-listener`, func(cmd *exec.Cmd) { cmd.Env = append(cmd.Env, "CAT=/no/such/cat") })
-	supervisor := r.supervisor()
+	keeper := r.keeper()
 	r.expect("ready")
 	toGroup(r, syscall.SIGTERM)
 	r.expect(syscall.SIGTERM)
-	must.Pass(t, supervisor.signal(syscall.SIGUSR1)) // as a sender does that picks processes by their program
+	must.Pass(t, send(keeper, syscall.SIGUSR1)) // as a sender does that picks processes by their program
 	toRunner(r, syscall.SIGUSR1)
 	r.expect(syscall.SIGUSR1)
 	toRunner(r, syscall.SIGUSR2)
 	r.expect(syscall.SIGUSR2)
 }
 
-func TestASignalThatOnlyTheSupervisorGotIsForgotten(t *testing.T) {
-	k := supervisor{got: map[syscall.Signal]time.Time{syscall.SIGTERM: time.Now().Add(-orderDelay), syscall.SIGINT: time.Now().Add(time.Hour)}}
+func TestASignalThatOnlyTheKeeperGotIsForgotten(t *testing.T) {
+	k := keeper{got: map[syscall.Signal]time.Time{syscall.SIGTERM: time.Now().Add(-orderDelay), syscall.SIGINT: time.Now().Add(time.Hour)}}
 	for _, want := range []signalSet{setOf(syscall.SIGINT), 0} {
 		if got := k.claim(setOf(stopping...)); got != want {
 			t.Errorf("the keeper claims the signals %b, not %b", got, want)
@@ -105,7 +106,7 @@ func TestASignalThatOnlyTheSupervisorGotIsForgotten(t *testing.T) {
 func cancelAtStart(t *testing.T, check func(code int), adjust ...func(*exec.Cmd)) {
 	for try := range 100 {
 		r := startRunner(t, `exec sleep 10`, adjust...)
-		for len(childrenOf(r.Process.Pid)) == 0 && Of(r.Process.Pid).Alive() {
+		for len(childrenOf(r.Process.Pid)) == 0 && process.Of(r.Process.Pid).Alive() {
 			continue
 		}
 		for until := time.Now().Add(time.Duration(try*try*try) * 20 * time.Nanosecond); time.Now().Before(until); { // a sleep is too coarse

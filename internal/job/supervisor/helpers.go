@@ -1,4 +1,4 @@
-package process
+package supervisor
 
 import (
 	"errors"
@@ -12,14 +12,14 @@ import (
 
 // A job has two helpers, which are this program under other names:
 //
-//	Run -> guard -> supervisor -> command
+//	Run -> guard -> keeper -> command
 //
-// Each adopts the job's orphans, and ends them all if Run's process goes. The guard has its own session, and the supervisor is not
+// Each adopts the job's orphans, and ends them all if Run's process goes. The guard has its own session, and the keeper is not
 // Run's child, so one of them survives a KILL to Run with its process group, or to Run with its children.
 const (
-	guardName      = "job-guard"
-	supervisorName = "job-keeper" // users see these names in ps
-	thisProgram    = "/proc/self/exe"
+	guardName   = "job-guard"
+	keeperName  = "job-keeper" // users see these names in ps
+	thisProgram = "/proc/self/exe"
 	// oneProcessor is added to the helpers' environment, and not to the command's. It spares them threads that they never use.
 	oneProcessor = "GOMAXPROCS=1"
 )
@@ -30,7 +30,7 @@ func init() {
 	switch {
 	case len(os.Args) == 2 && os.Args[0] == guardName:
 		syscall.Exit(guard(inherited(1)))
-	case len(os.Args) == 3 && os.Args[0] == supervisorName:
+	case len(os.Args) == 3 && os.Args[0] == keeperName:
 		supervise(inherited(1), inherited(2))
 		syscall.Exit(0)
 	}
@@ -44,14 +44,14 @@ func inherited(argument int) *os.File {
 	return os.NewFile(uintptr(fd), os.Args[0])
 }
 
-// startOrder is the first message from Run. Each later one is a supervisorOrder.
+// startOrder is the first message from Run. Each later one is a keeperOrder.
 type startOrder struct {
 	Path      string
 	Args, Env []string
 	Group     int // of the shelter, or 0
 }
 
-type supervisorOrder struct {
+type keeperOrder struct {
 	Signals       signalSet // that Run has got
 	WitnessMissed signalSet // those of them that cannot have gone to the whole group
 	EndLeftovers  bool      // Run has seen what the command left behind
@@ -62,9 +62,9 @@ type report struct {
 	Failure string
 	Passing bool // the host is short of a resource, so a retry may succeed
 	Code    int
-	// Adopter is the supervisor's PID if the command has left processes behind. They run on until Run orders their end.
+	// Adopter is the keeper's PID if the command has left processes behind. They run on until Run orders their end.
 	Adopter int
-	Signals signalSet // that the supervisor has just had, and Run has not asked about
+	Signals signalSet // that the keeper has just had, and Run has not asked about
 }
 
 func failureReport(err error) report {

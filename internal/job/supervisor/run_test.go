@@ -1,4 +1,4 @@
-package process
+package supervisor
 
 import (
 	"bufio"
@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"swarmboot/internal/platform/process"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/test/must"
 	"swarmboot/test/poll"
@@ -36,7 +37,7 @@ func TestMain(m *testing.M) {
 		cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
 		catPath = cmp.Or(os.Getenv("CAT"), catPath)
 		catch() // as swarmboot does, for all its life
-		code, err := Run(context.Background(), cmd, Hooks{func() { _ = os.WriteFile("/dev/tty", []byte("started"), 0) }, func(func() []ID) {}})
+		code, err := Run(context.Background(), cmd, Hooks{func() { _ = os.WriteFile("/dev/tty", []byte("started"), 0) }, func(func() []process.ID) {}})
 		if err != nil {
 			code = notStarted
 		}
@@ -103,14 +104,14 @@ func (r *runner) expect(want any) {
 }
 
 // process reads a PID that the job prints.
-func (r *runner) process() ID {
-	id := Of(must.Get(strconv.Atoi(r.line())))
-	r.t.Cleanup(func() { _ = id.signal(syscall.SIGKILL) })
+func (r *runner) process() process.ID {
+	id := process.Of(must.Get(strconv.Atoi(r.line())))
+	r.t.Cleanup(func() { _ = send(id, syscall.SIGKILL) })
 	return id
 }
 
-// supervisor waits until the supervisor, whose PID the job prints, has noted the start of the command.
-func (r *runner) supervisor() ID {
+// keeper waits until the keeper, whose PID the job prints, has noted the start of the command.
+func (r *runner) keeper() process.ID {
 	id := r.process()
 	must.Get(r.keyboard.Read([]byte{0}))
 	return id
@@ -132,7 +133,7 @@ func TestEachSignalReachesTheCommandOnce(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r := startRunner(t, `echo $PPID; exec `+prefix+` "$SELF" as-listener`)
-			r.supervisor()
+			r.keeper()
 			r.expect("ready")
 			for _, s := range passedOn[:len(passedOn)-1] {
 				ways := []func(*runner, syscall.Signal){toGroup, toRunner, toGroup}
@@ -165,7 +166,7 @@ func TestAJobThatWasToldToStopHasFailed(t *testing.T) {
 		{toRunner, syscall.SIGTERM, 7, 7}, {toRunner, syscall.SIGUSR1, 0, 0},
 	} {
 		r := startRunner(t, fmt.Sprintf(`trap "exit %d" %d; echo $PPID; while :; do sleep 0.01; done`, c.exit, c.signal))
-		r.supervisor()
+		r.keeper()
 		c.send(r, c.signal)
 		if got := r.exitCode(); got != c.want {
 			t.Errorf("a command that exits with %d on %v gave %d, not %d", c.exit, c.signal, got, c.want)
@@ -199,22 +200,22 @@ func inDelegatedCgroup(t *testing.T) func(*exec.Cmd) {
 }
 
 func TestEverythingThatAJobStartedEndsWithIt(t *testing.T) {
-	endings := map[string]func(r *runner, supervisor, command ID){
-		"the command ends":  func(_ *runner, _, command ID) { _ = command.signal(syscall.SIGKILL) },
-		"TERM":              func(r *runner, _, _ ID) { toRunner(r, syscall.SIGTERM) },
-		"KILL":              func(r *runner, _, _ ID) { toRunner(r, syscall.SIGKILL) },
-		"KILL to the group": func(r *runner, _, _ ID) { toGroup(r, syscall.SIGKILL) },
-		"KILL to the children and the runner": func(r *runner, _, _ ID) {
+	endings := map[string]func(r *runner, keeper, command process.ID){
+		"the command ends":  func(_ *runner, _, command process.ID) { _ = send(command, syscall.SIGKILL) },
+		"TERM":              func(r *runner, _, _ process.ID) { toRunner(r, syscall.SIGTERM) },
+		"KILL":              func(r *runner, _, _ process.ID) { toRunner(r, syscall.SIGKILL) },
+		"KILL to the group": func(r *runner, _, _ process.ID) { toGroup(r, syscall.SIGKILL) },
+		"KILL to the children and the runner": func(r *runner, _, _ process.ID) {
 			toRunner(r, syscall.SIGSTOP) // so that it cannot act in between
 			toChildren(r, syscall.SIGKILL)
 			toRunner(r, syscall.SIGKILL)
 		},
-		"KILL while the group is stopped": func(r *runner, _, _ ID) { toGroup(r, syscall.SIGSTOP); toRunner(r, syscall.SIGKILL) },
-		"both helpers are killed": func(r *runner, supervisor, _ ID) {
+		"KILL while the group is stopped": func(r *runner, _, _ process.ID) { toGroup(r, syscall.SIGSTOP); toRunner(r, syscall.SIGKILL) },
+		"both helpers are killed": func(r *runner, keeper, _ process.ID) {
 			toChildren(r, syscall.SIGKILL)
-			_ = supervisor.signal(syscall.SIGKILL)
+			_ = send(keeper, syscall.SIGKILL)
 		},
-		"the keeper is killed": func(_ *runner, supervisor, _ ID) { _ = supervisor.signal(syscall.SIGKILL) },
+		"the keeper is killed": func(_ *runner, keeper, _ process.ID) { _ = send(keeper, syscall.SIGKILL) },
 	}
 	const otherUser = "setpriv --reuid 65533 "
 	for _, user := range []string{"as we are", "root to another user", "without root", "without root to another user"} {
@@ -236,11 +237,11 @@ func TestEverythingThatAJobStartedEndsWithIt(t *testing.T) {
 				sleeper := change + `sh -c 'echo $$; exec sleep 1000'`
 				// A child, a daemon and the command itself, one after the other.
 				r := startRunner(t, fmt.Sprintf(`echo $PPID; { %[1]s & } | head -1; { setsid %[1]s & } | head -1; exec %[1]s`, sleeper), adjust...)
-				supervisor := r.supervisor()
-				job := []ID{r.process(), r.process(), r.process()}
-				end(r, supervisor, job[2])
+				keeper := r.keeper()
+				job := []process.ID{r.process(), r.process(), r.process()}
+				end(r, keeper, job[2])
 				killed := r.exitCode() == 137 && strings.HasPrefix(ending, "KILL")
-				for _, id := range append(job, supervisor) {
+				for _, id := range append(job, keeper) {
 					if killed {
 						timeout.Until(t, "the job's processes end", func() bool { return !id.Alive() })
 					} else if id.Alive() {
@@ -279,7 +280,7 @@ func TestAHostThatIsOutOfProcessesIsWorthRetrying(t *testing.T) {
 	must.Pass(t, gob.NewEncoder(helpers).Encode(failureReport(&os.PathError{Op: "fork/exec", Path: "qemu", Err: syscall.EAGAIN})), helpers.Close())
 	guard := exec.Command("true")
 	must.Pass(t, guard.Start())
-	if end := (&supervisorClient{orders: gob.NewEncoder(io.Discard)}).await(guard, line, Hooks{Started: func() { t.Error("it started") }}); !retry.Worthwhile(end.err) {
+	if end := (&keeperClient{orders: gob.NewEncoder(io.Discard)}).await(guard, line, Hooks{Started: func() { t.Error("it started") }}); !retry.Worthwhile(end.err) {
 		t.Errorf("got %v", end.err)
 	}
 }

@@ -1,9 +1,10 @@
-package cli
+package job
 
 import (
 	"cmp"
 	"context"
 	"io"
+	"log/slog"
 	"os"
 	"slices"
 	"sync"
@@ -21,14 +22,13 @@ const (
 	lookEvery = time.Second
 	// missedLooks in a row mean that the node has been away for over 2 s, which a quick restart is not.
 	missedLooks = 3
-	redialEvery = 50 * time.Millisecond
 	// firstReconnect is when QEMU tries again after a break. If it is refused then, its next try comes after 3 s.
 	firstReconnect = time.Second
 )
 
 // troubleLog tells a job's user when the host lets the guest down, once for each kind of trouble.
 type troubleLog struct {
-	e    *env
+	log  *slog.Logger
 	vm   string
 	told []nodeapi.Trouble
 	disk *nodeapi.Disk // as last seen
@@ -43,16 +43,19 @@ type troubleLog struct {
 	guests  []clients.Client // before the node went
 }
 
-func newTroubleLog(e *env, vm string) *troubleLog {
-	return &troubleLog{e: e, vm: vm, told: []nodeapi.Trouble{}}
+func newTroubleLog(log *slog.Logger, vm string) *troubleLog {
+	return &troubleLog{log: log, vm: vm, told: []nodeapi.Trouble{}}
 }
+
+// LogTrouble warns of the trouble that a VM's disk has met, if there is such a disk.
+func LogTrouble(log *slog.Logger, vm string, disk *nodeapi.Disk) { newTroubleLog(log, vm).see(disk) }
 
 // tell leaves out what an earlier tenant of the disk met.
 func (l *troubleLog) tell(all ...nodeapi.Trouble) {
 	for _, t := range all {
 		if !t.Earlier && !slices.ContainsFunc(l.told, func(old nodeapi.Trouble) bool { return old.Kind == t.Kind }) {
 			l.told = append(l.told, t)
-			l.e.log.Warn("the disk is in trouble", "vm", l.vm, "kind", t.Kind, "why", t.Message)
+			l.log.Warn("the disk is in trouble", "vm", l.vm, "kind", t.Kind, "why", t.Message)
 		}
 	}
 }
@@ -203,7 +206,7 @@ func awaitRestart(ctx context.Context, node nodeapi.Client, went *atomic.Bool) (
 			stop()
 			conn.Close()
 		}
-		retry.Sleep(ctx, redialEvery)
+		retry.Sleep(ctx, nodeapi.RedialEvery)
 	}
 	return broke
 }

@@ -1,4 +1,4 @@
-package process
+package supervisor
 
 import (
 	"errors"
@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"swarmboot/internal/platform/process"
 )
 
 const terminalPoll = 100 * time.Millisecond
@@ -60,8 +62,8 @@ func (s *shelter) due() <-chan time.Time {
 
 // follow lets a stopped group go on, once it can have the terminal.
 func (s *shelter) follow() {
-	inMotion := func(id ID) bool { group, _ := unix.Getpgid(id.PID); return group == s.group() && id.Busy() }
-	if stat, _ := statOf(s.group()); stat.State != "T" {
+	inMotion := func(id process.ID) bool { group, _ := unix.Getpgid(id.PID); return group == s.group() && id.Busy() }
+	if stat, _ := process.Stat(s.group()); stat.State != "T" {
 		return
 	}
 	for tries := 0; tries < 50 && slices.ContainsFunc(descendants(0), inMotion); tries++ { // sudo tidies up first, and then stops itself
@@ -85,8 +87,8 @@ func (s *shelter) follow() {
 
 // lentByOurGroup reports whether a group is the shelter of another of our caller's jobs, which will take the terminal back if it asks again.
 func lentByOurGroup(group int) bool {
-	leader, _ := statOf(group) // if either has gone, no group matches
-	lender, _ := statOf(leader.PPID)
+	leader, _ := process.Stat(group) // if either has gone, no group matches
+	lender, _ := process.Stat(leader.PPID)
 	return lender.PGRP != 0 && lender.PGRP == unix.Getpgrp()
 }
 
@@ -134,10 +136,10 @@ func (s *shelter) takeBackFrom(group int) {
 	_ = unix.Close(s.terminal)
 }
 
-// returnTerminal is for the supervisor of a Run that has been killed. If the leader of our group has gone too, its shell is taking
+// returnTerminal is for the keeper of a Run that has been killed. If the leader of our group has gone too, its shell is taking
 // the terminal, and must not lose it to us.
 func returnTerminal(group int) {
-	if caller := Of(unix.Getpgrp()); group == 0 || !caller.Alive() || caller.Dying() {
+	if caller := process.Of(unix.Getpgrp()); group == 0 || !caller.Alive() || caller.Dying() {
 		return
 	}
 	if terminal, err := openTerminal(); err == nil {

@@ -1,15 +1,17 @@
-package process
+package supervisor
 
 import (
 	"fmt"
 	"os"
 	"os/exec"
 	"strings"
+
+	"swarmboot/internal/platform/process"
 )
 
 // witness tells a signal to the whole process group from one that was sent to every process of this program, as by pkill.
-// The supervisor gets both kinds. The witness is an idle process of another program in the group, so like the command it gets only the first.
-// It has the signals blocked, so they stay pending and show in /proc. Its evidence counts only with the supervisor's,
+// The keeper gets both kinds. The witness is an idle process of another program in the group, so like the command it gets only the first.
+// It has the signals blocked, so they stay pending and show in /proc. Its evidence counts only with the keeper's,
 // since a sender may also signal just this process and its children.
 type witness struct {
 	idler *exec.Cmd // nil if none can be started
@@ -18,7 +20,7 @@ type witness struct {
 
 func newWitness() *witness { return &witness{idler: startIdler(false), got: lateSignals{}} }
 
-// missed returns those of the signals that the witness has not just had. Without an idler it returns none, and the supervisor decides alone.
+// missed returns those of the signals that the witness has not just had. Without an idler it returns none, and the keeper decides alone.
 func (w *witness) missed(signals signalSet) signalSet {
 	if w.idler == nil {
 		return 0
@@ -29,7 +31,7 @@ func (w *witness) missed(signals signalSet) signalSet {
 
 // look notes when the pending signals came, so it must be called every orderDelay. They cannot be cleared, so it replaces the idler.
 func (w *witness) look() {
-	if w.idler != nil && pendingOf(w.idler) == 0 && Of(w.idler.Process.Pid).Alive() {
+	if w.idler != nil && pendingOf(w.idler) == 0 && process.Of(w.idler.Process.Pid).Alive() {
 		return
 	}
 	next := startIdler(false) // first, so that no signal falls between the two
