@@ -70,7 +70,7 @@ func (d *diskImages) Release(image originclient.Image) { d.resolver.origins.Rele
 func (d *diskImages) Plan(digest piece.Name) piece.Ref { return d.resolver.plan(digest) }
 
 func (d *diskImages) Freed(ctx context.Context, name string, digest piece.Name) bool {
-	_, err := d.resolver.ledger.Recall(name)
+	_, err := d.resolver.identity.Recall(name)
 	return errors.Is(err, originapi.ErrRemoved) && d.resolver.origins.Gone(ctx, digest)
 }
 

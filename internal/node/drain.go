@@ -161,7 +161,7 @@ func (n *Node) undoDrain(ctx context.Context) error {
 		return errDrainedAgain
 	}
 	n.drain.unsaved = nil
-	n.resolver.ledger.Rejoin()
+	n.resolver.identity.Rejoin()
 	n.setDrain(false)
 	return nil
 }

@@ -9,8 +9,8 @@ import (
 	"syscall"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/node/identity"
 	"swarmboot/internal/node/records"
-	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/platform/process"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/swarm/grid"
@@ -19,9 +19,9 @@ import (
 // firstRemembered is how many images 0.1.0 reported that it would attach from memory.
 const firstRemembered = 16
 
-// openLedger opens the host's own record of its identity and its images: see package catalog. The disks must have been opened.
-func (n *Node) openLedger() *catalog.Ledger {
-	first := catalog.Page{Removed: records.OpenHint[[]string](vfs.OS, n.path("removed.json"), n.log).Get()}
+// openIdentity opens the host's own record of its identity and its images: see package identity. The disks must have been opened.
+func (n *Node) openIdentity() *identity.Host {
+	first := identity.State{Removed: records.OpenHint[[]string](vfs.OS, n.path("removed.json"), n.log).Get()}
 	known := n.resolver.known.Get()
 	for _, k := range known[:min(len(known), firstRemembered)] {
 		if k.Image.Seq == 0 {
@@ -31,7 +31,7 @@ func (n *Node) openLedger() *catalog.Ledger {
 	if len(known)+len(n.disks.Names()) > 0 {
 		first.Formerly = n.self.Addr
 	}
-	return catalog.OpenLedger(catalog.LedgerConfig{
+	return identity.Open(identity.Config{
 		FS: n.dir.Files, Path: n.path("host.json"), MarkPath: n.path("vms", ".mark"), Place: n.place(), Addr: n.self.Addr, Machine: n.machine(),
 		VMs: n.disks.Digests, Drained: func() bool { return n.drain.on.Load() && n.drainState(n.disks.Guests()) == grid.Drained },
 		Ephemeral: n.config.Ephemeral, First: first, Log: n.log,
@@ -39,7 +39,7 @@ func (n *Node) openLedger() *catalog.Ledger {
 }
 
 // place returns a value that differs between the data folder and any copy of it. The roots of two volumes
-// may have the same inode number, so the ledger also keeps a mark in vms.
+// may have the same inode number, so the host also keeps a mark in vms.
 func (n *Node) place() string {
 	machine, _ := os.ReadFile("/etc/machine-id") // a container may have none
 	place := bytes.TrimSpace(machine)
@@ -52,8 +52,8 @@ func (n *Node) place() string {
 }
 
 // machine returns what distinguishes the host from a clone that has both its whole disk and its address.
-func (n *Node) machine() catalog.Machine {
-	m := catalog.Machine{Cards: networkCards(os.DirFS("/sys/class/net"))}
+func (n *Node) machine() identity.Machine {
+	m := identity.Machine{Cards: networkCards(os.DirFS("/sys/class/net"))}
 	var folder syscall.Stat_t
 	boot := process.Boot()
 	if boot != "" && syscall.Stat(n.path(), &folder) == nil {

@@ -94,7 +94,7 @@ func TestADiskWhoseImageIsGoneIsRefusedUntilTheSameBytesArePublished(t *testing.
 		t.Fatalf("gc freed %v", freed)
 	}
 	h.start()
-	eventually(t, "the host hears of the removal", func() bool { return slices.Contains(h.node.resolver.ledger.Page().Removed, "rc") })
+	eventually(t, "the host hears of the removal", func() bool { return slices.Contains(h.node.resolver.identity.State().Removed, "rc") })
 	eventually(t, "the disk is refused", func() bool {
 		_, err := h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", Resume: true})
 		return err != nil && strings.Contains(err.Error(), "publish the same bytes")

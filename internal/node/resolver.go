@@ -10,6 +10,7 @@ import (
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
+	"swarmboot/internal/node/identity"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/origin/catalog"
@@ -30,11 +31,11 @@ const (
 
 // resolver turns names into images, and remembers what this host has done with them.
 type resolver struct {
-	origins *originclient.Client
-	ledger  *catalog.Ledger
-	log     *slog.Logger
-	timeout time.Duration               // the wait for an image that is not known
-	known   *records.Hint[[]knownImage] // the latest resolved first; one entry a name
+	origins  *originclient.Client
+	identity *identity.Host
+	log      *slog.Logger
+	timeout  time.Duration               // the wait for an image that is not known
+	known    *records.Hint[[]knownImage] // the latest resolved first; one entry a name
 }
 
 // pinned refers to exactly one image.
@@ -89,7 +90,7 @@ func (r *resolver) resolveToAttach(ctx context.Context, ref catalog.Ref, a nodea
 		lookUp = r.confirm
 	}
 	image, err := r.ask(ctx, ref, lookUp, fallbackOf(a))
-	if last := r.ledger.Pointer(ref.Name).Image; retry.Worthwhile(err) && !a.Confirmed && last.Name != "" {
+	if last := r.identity.Pointer(ref.Name).Image; retry.Worthwhile(err) && !a.Confirmed && last.Name != "" {
 		err = fmt.Errorf("%w. This host last knew the tag at %s@%.*s, which the bare tag gives with --stale-ok", err, last.Name, catalog.ShortDigest, last.Digest)
 	}
 	return image, err
@@ -108,11 +109,11 @@ func (r *resolver) confirm(ctx context.Context, ref catalog.Ref) (originclient.I
 type lookup func(context.Context, catalog.Ref) (originclient.Image, error)
 
 func (r *resolver) ask(ctx context.Context, ref catalog.Ref, lookUp lookup, allowed fallback) (originclient.Image, error) {
-	if err := r.ledger.ReadyToAttach(); err != nil {
+	if err := r.identity.ReadyToAttach(); err != nil {
 		return originclient.Image{}, retry.Later(err)
 	}
-	last, err := r.ledger.LastKnown(ref.Name)
-	if errors.Is(err, originapi.ErrRemoved) && !r.ledger.MayRevive(ref.Name) {
+	last, err := r.identity.LastKnown(ref.Name)
+	if errors.Is(err, originapi.ErrRemoved) && !r.identity.MayRevive(ref.Name) {
 		return originclient.Image{}, err
 	}
 	wasKnown := last.Name == ref.Name
@@ -132,9 +133,9 @@ func (r *resolver) ask(ctx context.Context, ref catalog.Ref, lookUp lookup, allo
 	case ctx.Err() != nil:
 		err = context.Cause(ctx)
 	case wasKnown && errors.Is(err, originapi.ErrRemoved):
-		r.ledger.Refuse([]string{ref.Name})
+		r.identity.Refuse([]string{ref.Name})
 	case wasKnown && errors.Is(err, originapi.ErrNotFound):
-		r.ledger.Unknow(ref.Name)
+		r.identity.Unknow(ref.Name)
 	case !retry.Worthwhile(err):
 	case r.recalls(ref, allowed):
 		r.log.Warn("no origin answered: using what is known of the image", "image", ref.Name, "err", err)
@@ -168,10 +169,10 @@ func keepAsking(ctx context.Context, ref catalog.Ref, lookUp lookup, timeout tim
 
 // recalls reports whether the host's memory may answer for the origins.
 func (r *resolver) recalls(ref catalog.Ref, allowed fallback) bool {
-	if _, err := r.ledger.Recall(ref.Name); err == nil {
+	if _, err := r.identity.Recall(ref.Name); err == nil {
 		return allowed >= usedName
 	}
-	record, err := r.ledger.LastKnown(ref.Name)
+	record, err := r.identity.LastKnown(ref.Name)
 	switch {
 	case err != nil || allowed < heardOf:
 		return false

@@ -12,9 +12,9 @@ import (
 func TestAnotherVolumeForTheVMsMakesAnotherHost(t *testing.T) {
 	h := newFarm(t).newHost()
 	h.attach("vm", "rc")
-	id, vms := h.node.resolver.ledger.Page().ID, h.node.path("vms")
+	id, vms := h.node.resolver.identity.State().ID, h.node.path("vms")
 	h.restart()
-	if h.node.resolver.ledger.Page().ID != id {
+	if h.node.resolver.identity.State().ID != id {
 		t.Fatal("a restart made a new host")
 	}
 	must.Do(h.node.Close())
@@ -22,7 +22,7 @@ func TestAnotherVolumeForTheVMsMakesAnotherHost(t *testing.T) {
 		must.Do(os.RemoveAll(filepath.Join(vms, entry.Name())))
 	}
 	h.start()
-	if h.node.resolver.ledger.Page().ID == id {
+	if h.node.resolver.identity.State().ID == id {
 		t.Error("it would release the images of the first volume's disks")
 	}
 }

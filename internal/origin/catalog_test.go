@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"swarmboot/internal/image/store"
+	"swarmboot/internal/node/identity"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/origin/originclient"
@@ -77,12 +78,12 @@ func TestCopiesOfAWholeDiskBecomeTwoHosts(t *testing.T) {
 		disk := crashfs.New(1)
 		first := r.hostOn(disk, 0)
 		first.await(t, 1, 0)
-		copied, page := disk.Crash(), first.ledger.Page()
+		copied, page := disk.Crash(), first.identity.State()
 		page.Addr = "" // as 0.2.0 left it, so that only the origins can tell
 		must.Pass(t, statefile.Write(copied, "/host.json", 1, page))
 		shared, second := page.ID, r.hostOn(copied, 1)
 		eventually(t, "each has an ID of its own at both origins", func() bool {
-			a, b := first.ledger.Page().ID, second.ledger.Page().ID
+			a, b := first.identity.State().ID, second.identity.State().ID
 			one, other := r.origins[0].visits.up(), r.origins[1].visits.up()
 			return a != shared && b != shared && one[a] && one[b] && other[a] && other[b]
 		})
@@ -114,7 +115,7 @@ func TestAForgottenHostThatReturnsLosesWhatWasFreed(t *testing.T) {
 		r.wantData(record, false)
 
 		h = r.hostOn(disk, 0)
-		eventually(t, "it will not attach the image from memory", func() bool { _, err := h.ledger.Recall("rc"); return errors.Is(err, originapi.ErrRemoved) })
+		eventually(t, "it will not attach the image from memory", func() bool { _, err := h.identity.Recall("rc"); return errors.Is(err, originapi.ErrRemoved) })
 		eventually(t, "it is a host again", func() bool { return len(r.origins[0].catalog.Hosts()) == 1 })
 	})
 }
@@ -124,11 +125,11 @@ func TestAnUpgradedHostLeavesNoIDBehind(t *testing.T) {
 		r, disk := newRig(t, 2), crashfs.New(1)
 		record := r.publish("rc", tinyImage)
 		const former = "AAAAAAAAAAAAAAAA"
-		must.Pass(t, statefile.Write(disk, "/host.json", 1, catalog.Page{ID: former}))
+		must.Pass(t, statefile.Write(disk, "/host.json", 1, identity.State{ID: former}))
 		must.Get(r.origins[1].propose(t.Context(), catalog.Command{Hear: catalog.News{former: {Statement: catalog.Statement{Version: 1, Addr: "host0000.invalid:1"}}}}))
 		h := r.hostOn(disk, 0, r.origins[0])
 		eventually(t, "both origins know it by its new ID alone", func() bool {
-			a, b, id := r.origins[0].catalog.Hosts(), r.origins[1].catalog.Hosts(), h.ledger.Page().ID
+			a, b, id := r.origins[0].catalog.Hosts(), r.origins[1].catalog.Hosts(), h.identity.State().ID
 			return id != former && len(a) == 1 && len(b) == 1 && b[id].Addr == h.addr
 		})
 		must.Get(r.client(keys.Publisher).Remove(t.Context(), []string{"rc"}))

@@ -92,7 +92,7 @@ func TestOldDiskDoesNotBringARemovedNameBack(t *testing.T) {
 		_, err := r.client(keys.Publisher).Remove(ctx, []string{"rc"})
 		must.Pass(t, err)
 		h := r.joined(0)
-		eventually(t, "the host hears of the removal", func() bool { return len(h.ledger.Page().Removed) == 1 })
+		eventually(t, "the host hears of the removal", func() bool { return len(h.identity.State().Removed) == 1 })
 
 		current.stop()
 		old.stop()

@@ -15,8 +15,8 @@ import (
 // awaitReceipt waits until a host has saved the receipt of the farm's latest change.
 func (r *rig) awaitReceipt(h *host) {
 	must.Pass(r.t, r.origins[0].confirm(r.t.Context()))
-	eventually(r.t, "the host has the receipt", func() bool { return h.ledger.Page().Receipt.Point == r.origins[0].catalog.Receipt().Point })
-	must.Pass(r.t, h.ledger.Save())
+	eventually(r.t, "the host has the receipt", func() bool { return h.identity.State().Receipt.Point == r.origins[0].catalog.Receipt().Point })
+	must.Pass(r.t, h.identity.Save())
 }
 
 func TestAFarmThatHasLostAChangeRefusesTagsAndChanges(t *testing.T) {
@@ -125,11 +125,11 @@ func TestAFalseReceiptStopsNothing(t *testing.T) {
 		r.publishTagged("rc", tinyImage, "latest")
 		h := r.joined(0)
 		r.awaitReceipt(h)
-		receipt := h.ledger.Page().Receipt
+		receipt := h.identity.State().Receipt
 		receipt.Number++
 		for _, signature := range []string{"", receipt.Signature, must.Get(r.ring.Issue(keys.Node)).Sign(keys.Node, receipt.Claim())} {
 			receipt.Signature = signature
-			must.Pass(t, h.ledger.Keep(receipt), h.attach(t.Context(), "latest"))
+			must.Pass(t, h.identity.Keep(receipt), h.attach(t.Context(), "latest"))
 		}
 		r.publish("next", numbered(1))
 	})

@@ -131,15 +131,15 @@ func TestACancelledForgetThatArrivesLateSparesAHostThatHasReturned(t *testing.T)
 	r := newRig(t, 1)
 	r.publish("rc", tinyImage) // from now on no order waits for the hosts
 	only, h := r.origins[0], r.joined(0)
-	id := h.ledger.Page().ID
+	id := h.identity.State().ID
 	h.leave()
 	eventually(t, "the host is down", func() bool { return only.visits.count() == 0 })
 	withEachWriteLate(t, only, func(ctx context.Context, via *site) error {
 		_, err := r.client(keys.Publisher, via).Forget(ctx, id, false)
 		return err
 	}, func() {
-		h.ledger.Pass(0)
-		must.Pass(t, only.catalog.Arrive(h.ledger.Statement()))
+		h.identity.Pass(0)
+		must.Pass(t, only.catalog.Arrive(h.identity.Statement()))
 		only.catalog.Leave(id, 0)
 		must.Pass(t, only.report(t.Context()))
 	}, func(write int32) {

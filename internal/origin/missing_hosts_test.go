@@ -42,7 +42,7 @@ func TestAnOriginThatNeverMetADrainedHostDoesNotMissIt(t *testing.T) {
 		h.drained.Store(true)
 		replaced := r.origins[1]
 		eventually(t, "both origins have the drain in their logs", func() bool {
-			return replaced.catalog.Host(h.ledger.Page().ID).Drained && r.origins[0].catalog.News() == nil
+			return replaced.catalog.Host(h.identity.State().ID).Drained && r.origins[0].catalog.News() == nil
 		})
 		h.leave()
 		replaced.stop()
@@ -64,7 +64,7 @@ func TestAnOriginThatMissedTheEndOfADrainMissesTheHost(t *testing.T) {
 		eventually(t, "the origin lists the host as drained", func() bool { return away.View(originapi.WatchQuery{}).Counts.Drained == 1 })
 		away.stop()
 		h.drained.Store(false)
-		eventually(t, "the other hears of the undo", func() bool { return !stayed.catalog.Host(h.ledger.Page().ID).Drained })
+		eventually(t, "the other hears of the undo", func() bool { return !stayed.catalog.Host(h.identity.State().ID).Drained })
 		h.leave()
 		away.start()
 		away.awaitMissing(1)

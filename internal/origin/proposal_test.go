@@ -110,8 +110,8 @@ func TestAProposalThatConflictsIsSetAside(t *testing.T) {
 		r.publishAndRemove("removed")
 		emptied, want := r.origins[1], must.Get(r.origins[0].store.Image("rc"))
 		h, member, newcomer := r.joined(1), r.client(keys.Node, emptied), r.client(keys.Node, emptied)
-		eventually(t, "the host hears of the farm", func() bool { return h.ledger.Page().Farm != "" })
-		member.SpeakFor(h.ledger)
+		eventually(t, "the host hears of the farm", func() bool { return h.identity.State().Farm != "" })
+		member.SpeakFor(h.identity)
 		emptied.stop()
 		emptied.disk = crashfs.New(2)
 		losers := []store.Record{emptied.seed("rc", numbered(2)), emptied.seed("latest", numbered(3)), emptied.seed("removed", numbered(4))}

@@ -46,14 +46,14 @@ func TestABackupFromBeforeARebuildChangesNothing(t *testing.T) {
 			}
 			r.rebuild()
 			rc, h := r.publish("rc", randomImage(1, 4096)), r.joined(0)
-			eventually(t, "the host hears of its farm", func() bool { return h.ledger.Page().Farm != "" })
+			eventually(t, "the host hears of its farm", func() bool { return h.identity.State().Farm != "" })
 			old.startOn(backup)
 
 			eventually(t, "it says why", func() bool { return strings.Contains(fmt.Sprint(old.Health().Problems), "of another farm") })
 			_, _, err := uploadToAll(ctx, r.client(keys.Publisher), "next", tinyImage)
 			wantWords(t, err, "of another farm")
 			for _, h := range []*host{h, r.joined(1)} {
-				eventually(t, "the host is of the new farm", func() bool { return h.ledger.Page().Farm == sound.catalog.Farm() })
+				eventually(t, "the host is of the new farm", func() bool { return h.identity.State().Farm == sound.catalog.Farm() })
 				if err := h.attach(ctx, "rc"); err != nil || h.vms[0].Digest != rc.Digest {
 					t.Fatalf("a host attached %+v (%v)", h.vms, err)
 				}
@@ -77,7 +77,7 @@ func TestAHostThatRunsThroughARebuildJoinsTheNewFarm(t *testing.T) {
 			r.publish("used", randomImage(3, 4096))
 			must.Pass(t, h.attach(ctx, "used"))
 			r.publishAndRemove("rc")
-			eventually(t, "the host releases the name", func() bool { return len(h.ledger.Statement().Heeded) > 0 })
+			eventually(t, "the host releases the name", func() bool { return len(h.identity.Statement().Heeded) > 0 })
 			r.rebuild()
 			r.publish("used", randomImage(1, 4096))
 			r.publish("rc", randomImage(2, 4096))
@@ -100,7 +100,7 @@ func TestAnOriginThatStartsAFarmOfItsOwnGetsNoHosts(t *testing.T) {
 		r.publish("rc", tinyImage)
 		disk := crashfs.New(1)
 		h := r.hostOn(disk, 0)
-		eventually(t, "the host hears of its farm", func() bool { return h.ledger.Page().Farm != "" })
+		eventually(t, "the host hears of its farm", func() bool { return h.identity.State().Farm != "" })
 		h.leave()
 		lone := r.origins[0]
 		r.origins[1].stop()
@@ -169,7 +169,7 @@ func TestANewHostTakesNoRemovalFromAStoreThatMayBeFromBeforeARebuild(t *testing.
 			return heard
 		})
 		h.leave()
-		must.Pass(t, h.ledger.Save())
+		must.Pass(t, h.identity.Save())
 		h = r.hostOn(disk, 0)
 		eventually(t, "the host attaches the name", func() bool { return h.attach(t.Context(), "rc") == nil })
 	})

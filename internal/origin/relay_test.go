@@ -12,7 +12,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/publish"
 	"swarmboot/internal/image/store"
-	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/node/identity"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
@@ -92,7 +92,7 @@ func TestARelayShowsHostsOnlyWhatItsCallerMayShow(t *testing.T) {
 		defer leave()
 		joined, previews := make(chan struct{}), make(chan originapi.Preview, 8)
 		host := r.client(keys.Node, r.origins[1])
-		host.SpeakFor(catalog.OpenLedger(catalog.LedgerConfig{FS: crashfs.New(1), Path: "/host.json", Addr: "host.invalid:1", Log: quiet,
+		host.SpeakFor(identity.Open(identity.Config{FS: crashfs.New(1), Path: "/host.json", Addr: "host.invalid:1", Log: quiet,
 			VMs: func() []piece.Name { return nil }}))
 		join := sync.OnceFunc(func() { close(joined) })
 		following.Go(func() {

@@ -28,6 +28,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/publish"
 	"swarmboot/internal/image/store"
+	"swarmboot/internal/node/identity"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/offline"
 	"swarmboot/internal/origin/originapi"
@@ -419,10 +420,10 @@ func randomImage(seed byte, size int) []byte {
 // host is a node as far as the origins can tell.
 type host struct {
 	*originclient.Client
-	addr    string
-	ledger  *catalog.Ledger
-	leave   func()
-	drained atomic.Bool
+	addr     string
+	identity *identity.Host
+	leave    func()
+	drained  atomic.Bool
 
 	mu     sync.Mutex
 	roster []grid.Member
@@ -437,7 +438,7 @@ func (r *rig) host(number int, sites ...*site) *host {
 
 func (r *rig) hostOn(disk vfs.FS, number int, sites ...*site) *host {
 	h := &host{Client: r.client(keys.Node, sites...), addr: fmt.Sprintf("host%04d.invalid:1", number)}
-	h.ledger = catalog.OpenLedger(catalog.LedgerConfig{FS: disk, Path: "/host.json", Addr: h.addr, Log: quiet, Drained: h.drained.Load,
+	h.identity = identity.Open(identity.Config{FS: disk, Path: "/host.json", Addr: h.addr, Log: quiet, Drained: h.drained.Load,
 		VMs: func() (digests []piece.Name) {
 			h.with(func() {
 				for _, vm := range h.vms {
@@ -446,7 +447,7 @@ func (r *rig) hostOn(disk vfs.FS, number int, sites ...*site) *host {
 			})
 			return digests
 		}})
-	h.SpeakFor(h.ledger)
+	h.SpeakFor(h.identity)
 	ctx, cancel := context.WithCancel(context.Background())
 	var following sync.WaitGroup
 	following.Go(func() {

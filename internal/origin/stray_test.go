@@ -28,7 +28,7 @@ func TestAnEmptyOriginWithNoPeersHeedsAHostOfSeveral(t *testing.T) {
 		r := newRig(t, 2)
 		emptied, h := r.origins[0], r.joined(1)
 		r.publish("rc", tinyImage)
-		eventually(t, "the host hears of the farm", func() bool { return h.ledger.Page().Farm != "" })
+		eventually(t, "the host hears of the farm", func() bool { return h.identity.State().Farm != "" })
 		r.stop()
 		emptied.peers = nil
 		emptied.startOn(crashfs.New(2))

@@ -59,7 +59,7 @@ func (r *rig) wantFreed(record store.Record) {
 
 // awaitRow waits until every origin has applied the entry that tells of a host's present run.
 func (r *rig) awaitRow(h *host) {
-	caller := h.ledger.Statement()
+	caller := h.identity.Statement()
 	for _, s := range r.origins {
 		eventually(r.t, "the log has the host", func() bool {
 			var state catalog.State
@@ -293,7 +293,7 @@ func TestACopyOfAHostDoesNotFreeTheOriginalsImage(t *testing.T) {
 		record, h := r.publish("rc", tinyImage), r.hostOn(disk, 0)
 		must.Pass(t, h.attach(t.Context(), "rc"))
 		h.detachAll()
-		must.Pass(t, h.ledger.Save())
+		must.Pass(t, h.identity.Save())
 		r.awaitRow(h)
 		h.leave()
 		r.awaitAbsence()

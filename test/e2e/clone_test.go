@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/node/identity"
 	"swarmboot/internal/platform/statefile"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/test/must"
@@ -17,12 +17,12 @@ func TestACloneAtItsStoppedOriginalsAddressReleasesNothingForIt(t *testing.T) {
 	o, uri, data := withVM(t, 1)
 	ledger, vm := filepath.Join(o.Hosts[0].Data, "host.json"), filepath.Join(o.Hosts[0].Data, "vms", "vm")
 	must.Pass(t, o.Hosts.Stop())
-	original := must.Get(statefile.Read[catalog.Page](vfs.OS, ledger, 1))
+	original := must.Get(statefile.Read[identity.State](vfs.OS, ledger, 1))
 	if original.Machine.Boot == "" {
 		t.Fatalf("the ledger does not name its machine: %+v", original)
 	}
 	copied := original
-	copied.Machine = catalog.Machine{Boot: "another kernel's", Cards: []string{"another machine's"}}
+	copied.Machine = identity.Machine{Boot: "another kernel's", Cards: []string{"another machine's"}}
 	must.Pass(t, errors.Join(os.Rename(vm, o.path("vm")), statefile.Write(vfs.OS, ledger, 1, copied)))
 	o.start(o.Hosts)
 	o.run("rm old")

@@ -15,8 +15,8 @@ import (
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/synth"
 	"swarmboot/internal/lab/trace"
+	"swarmboot/internal/node/identity"
 	"swarmboot/internal/node/nodeapi"
-	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/statefile"
 	"swarmboot/internal/platform/vfs"
@@ -38,7 +38,7 @@ func TestHostsBootWhatTheyHaveOnlyHeardOfWhileTheOriginsAreAway(t *testing.T) {
 				members++
 			}
 			older := must.Get(f.Upload(t.Context(), "older", "gen:16MiB,seed=4", "--tag", "latest"))
-			f.untilSaved(members, func(p catalog.Page) bool { return len(p.Heard) == 2 })
+			f.untilSaved(members, func(p identity.State) bool { return len(p.Heard) == 2 })
 			f.name, f.image = "newer", "gen:64MiB"
 			f.source = must.Get(synth.Open(f.image))
 			newer := must.Get(f.Upload(t.Context(), f.name, f.image, "--tag", "latest"))
@@ -46,7 +46,7 @@ func TestHostsBootWhatTheyHaveOnlyHeardOfWhileTheOriginsAreAway(t *testing.T) {
 			sameBoot := func(int) trace.Trace { return oneBoot }
 			f.boot(f.Hosts[:1], sameBoot)
 			must.Get(f.admin("rm", "rc"))
-			f.untilSaved(members, func(p catalog.Page) bool {
+			f.untilSaved(members, func(p identity.State) bool {
 				return slices.Contains(p.Removed, "rc") && len(p.Tags) == 1 && p.Tags[0].Image.Name == f.name
 			})
 
@@ -92,12 +92,12 @@ func TestHostsBootWhatTheyHaveOnlyHeardOfWhileTheOriginsAreAway(t *testing.T) {
 }
 
 // untilSaved waits until every host has the whole roster on its disk, and a ledger of which something holds.
-func (f *farm) untilSaved(members int, holds func(catalog.Page) bool) {
+func (f *farm) untilSaved(members int, holds func(identity.State) bool) {
 	f.t.Helper()
 	for _, host := range f.Hosts {
 		f.until(host.Name+" has saved what it heard", func() bool {
 			roster, _ := statefile.Read[[]grid.Member](vfs.OS, filepath.Join(host.Data, "roster.json"), 1)
-			page, err := statefile.Read[catalog.Page](vfs.OS, filepath.Join(host.Data, "host.json"), 1)
+			page, err := statefile.Read[identity.State](vfs.OS, filepath.Join(host.Data, "host.json"), 1)
 			up := slices.DeleteFunc(roster, func(m grid.Member) bool { return m.Down })
 			return err == nil && len(up) == members && holds(page)
 		})

@@ -28,6 +28,7 @@ var (
 		"internal/swarm/cache/planted.go":    "testdata/cache.go.txt",
 		"internal/origin/planted.go":         "testdata/origin.go.txt",
 		"internal/origin/catalog/planted.go": "testdata/catalog.go.txt",
+		"internal/node/identity/planted.go":  "testdata/identity.go.txt",
 		// The overlay's bugs wrap its methods, which the patches rename.
 		"internal/disk/overlay/planted.go": "testdata/overlay.go.txt",
 	}
@@ -44,8 +45,8 @@ var (
 		{"internal/image/index/builder.go", "shape: standardShape", `shape: map[bool]shape{false: standardShape, true: {4, 8, 4}}[piece.Plant == "small-pages"]`},
 		{"internal/disk/imagedisk/disk.go", "use(l.parts, lasting)", "piece.PlantedDawdle(); use(l.parts, lasting)"},
 		{"internal/disk/resident/arena.go", "s.pins.Load() == 0", `(s.pins.Load() == 0 || piece.Plant == "ignore-pins")`},
-		{"internal/origin/catalog/ledger.go", "page.Addr != config.Addr", `page.Addr != config.Addr && planted != "keep-id"`},
-		{"internal/origin/catalog/bulletin.go", "case id != page.ID:", `case id != page.ID || planted == "names-wait":`},
+		{"internal/node/identity/host.go", "state.Addr != config.Addr", `state.Addr != config.Addr && planted != "keep-id"`},
+		{"internal/node/identity/bulletin.go", "case id != state.ID:", `case id != state.ID || planted == "names-wait":`},
 		{"internal/origin/catalog/shelf.go", "case c.state.graceLeft(", `case planted == "forget-spared" || c.state.graceLeft(`},
 		{"internal/origin/catalog/doubt.go", "restart.Seq < name.Record.Seq", `restart.Seq < name.Record.Seq || planted == "no-trash"`},
 		{"internal/origin/catalog/tag.go", "s.overtaken(c, tag)", `s.overtaken(c, tag) && planted != "late-move"`},

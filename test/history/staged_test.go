@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"swarmboot/internal/lab/rig"
-	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/node/identity"
 	"swarmboot/internal/platform/statefile"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/test/history/check"
@@ -243,7 +243,7 @@ func delayAnswers(f *farm) {
 	f.mustChange(check.Command{Verb: "tag", Name: "removed", Tag: smallTag})
 	f.mustChange(check.Command{Verb: "rm", Name: "old"})
 	closely().Until(f.t, "the host has saved the removal", func() bool {
-		ledger, _ := statefile.Read[catalog.Page](vfs.OS, filepath.Join(host.Data, "host.json"), 1) // the next look may succeed
+		ledger, _ := statefile.Read[identity.State](vfs.OS, filepath.Join(host.Data, "host.json"), 1) // the next look may succeed
 		return slices.Contains(ledger.Removed, "old")
 	})
 	releaseFirst()

@@ -105,38 +105,6 @@ const (
 	WhileDrained Absence = "while-drained"
 )
 
-// Leave ends the host's ID: it takes no further image. Its statements say Left once that is saved, and it uses none.
-func (l *Ledger) Leave(absence Absence) error {
-	if err := l.ReadyToSpeak(); err != nil {
-		return err
-	}
-	l.mu.Lock()
-	if l.page.Left == "" {
-		l.page.Left, l.unsaved = absence, true
-	}
-	l.mu.Unlock()
-	return l.Save()
-}
-
-// Rejoin makes a new host of one that has left. It knows no image until an origin has heard of it.
-func (l *Ledger) Rejoin() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.rejoin()
-}
-
-func (l *Ledger) rejoin() {
-	if l.page.Left != "" {
-		words := append([]LastWord{{l.page.Secret, l.version + 1, l.trail}}, l.page.LastWords...)
-		l.shelveKnown()
-		l.renew()
-		l.page.Left, l.page.LastWords = "", words[:min(len(words), keptLastWords)]
-	}
-}
-
-// keptLastWords is how often a host can leave and rejoin unheard. Each costs about 200 bytes in every lookup.
-const keptLastWords = 4
-
 // A LastWord lets a host that has rejoined say that its earlier ID has left. Its present ID answers for any disk.
 type LastWord struct {
 	Secret  string `json:"secret"`
@@ -146,7 +114,7 @@ type LastWord struct {
 
 // takeLastWord ignores the word of a copy that the original has outlived. The caller holds mu.
 func (c *Catalog) takeLastWord(word LastWord) {
-	id := idOf(word.Secret)
+	id := HostID(word.Secret)
 	host, h := c.host(id), c.heard[id]
 	last := host.Statement
 	last.Version, last.Trail, last.Uses, last.Left = word.Version, word.Trail, nil, true

@@ -53,12 +53,12 @@
 // A silent host keeps every image that it could have attached, since it may only be switched off. One that has left keeps none, and
 // comes back only under a new ID. A host with no row gets one again when it speaks, and takes back whatever is not yet freed.
 //
-// Each host keeps a Ledger, which has its identity, the names that it may attach while no origin answers, the removed names, and
+// Each host keeps, in package node/identity, its ID, the names that it may attach while no origin answers, the removed names, and
 // its latest Receipt. A receipt proves that the farm made a change. If the log lacks that change, every copy of it has been rolled
 // back, and the farm refuses tags and changes until the operator accepts the loss.
 //
-// The ledger's names are those that the host has attached, and those in the origins' Bulletins, which also say where the tags point.
-// Only origins add to it, so no peer can give a name a meaning. It drops the bulletins when the host takes a new ID, since gc spares
+// A host's names are those that the host has attached, and those in the origins' Bulletins, which also say where the tags point.
+// Only origins add to them, so no peer can give a name a meaning. The host drops the bulletins when it takes a new ID, since gc spares
 // nothing for that one yet, and when the farm or its history changes, since a name may then be bound again.
 //
 // # Invariants

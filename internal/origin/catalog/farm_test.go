@@ -3,18 +3,14 @@ package catalog
 import (
 	"crypto/rand"
 	"encoding/json"
-	"log/slog"
 	"slices"
 	"testing"
 	"time"
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
-	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
 )
-
-var quiet = slog.New(slog.DiscardHandler)
 
 // farm is a lone origin whose log commits every command at once.
 type farm struct {
@@ -85,19 +81,6 @@ func (f *farm) report() {
 	}
 }
 
-// call is a check-in in which a host hears of the trash, speaks and leaves.
-func (f *farm) call(l *Ledger) error {
-	if err := f.Arrive(l.Statement()); err != nil {
-		return err
-	}
-	defer f.report()
-	defer f.Leave(l.Page().ID, 0)
-	l.Welcome(f.Receipt())
-	l.Heed("origin", f.Trash())
-	_ = l.Save() // some tests' disks are full
-	return f.Restate(l.Statement())
-}
-
 func (f *farm) sweep(grace time.Duration) Swept {
 	f.t.Helper()
 	f.report()
@@ -111,8 +94,4 @@ func (f *farm) expectFreed(grace time.Duration, names ...string) {
 	if swept := f.sweep(grace); !slices.Equal(swept.Freed, names) {
 		f.t.Fatalf("want %v freed, and got %+v", names, swept)
 	}
-}
-
-func ledgerOn(disk *crashfs.FS, addr string, vms ...piece.Name) *Ledger {
-	return OpenLedger(LedgerConfig{FS: disk, Path: "/host.json", Addr: addr, VMs: func() []piece.Name { return vms }, Log: quiet})
 }

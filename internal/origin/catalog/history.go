@@ -144,14 +144,15 @@ func (r Receipt) Claim() []byte {
 	return fmt.Appendf(nil, "swarmboot receipt %q %d %d %q", r.Farm, r.Pardons, r.Number, r.ID)
 }
 
-func (r Receipt) after(other Receipt) bool {
+// After reports whether a receipt is later than another of the same farm.
+func (r Receipt) After(other Receipt) bool {
 	return r.Pardons > other.Pardons || r.Pardons == other.Pardons && r.Number > other.Number
 }
 
 // lacks reports whether a receipt is of this farm, and tells of a change that the state does not have.
 func (s *State) lacks(r Receipt) bool {
 	h := s.History
-	return r.Farm.shares(s.Farm) && (r.Pardons > h.Pardons || r.Pardons == h.Pardons && h.misses(r.Point))
+	return r.Farm.Shares(s.Farm) && (r.Pardons > h.Pardons || r.Pardons == h.Pardons && h.misses(r.Point))
 }
 
 // pardon outranks the pardons of every lost history: those that a receipt has shown and, if the clocks are right, all others.
@@ -178,7 +179,8 @@ func newFarmID(random string) FarmID {
 	return FarmID(strings.ToLower(fmt.Sprintf("%.*s", ShortDigest, random)))
 }
 
-func (id FarmID) shares(other FarmID) bool {
+// Shares reports whether both IDs are known, and of one farm.
+func (id FarmID) Shares(other FarmID) bool {
 	if id == other {
 		return id != ""
 	}
@@ -187,4 +189,4 @@ func (id FarmID) shares(other FarmID) bool {
 }
 
 // Excludes reports whether both IDs are known, and of different farms.
-func (id FarmID) Excludes(other FarmID) bool { return id != "" && other != "" && !id.shares(other) }
+func (id FarmID) Excludes(other FarmID) bool { return id != "" && other != "" && !id.Shares(other) }

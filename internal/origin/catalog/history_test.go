@@ -1,12 +1,8 @@
 package catalog
 
 import (
-	"errors"
 	"testing"
 	"time"
-
-	"swarmboot/internal/image/store"
-	"swarmboot/internal/platform/vfs/crashfs"
 )
 
 func TestAReceiptIsCheckedLongAfterItsDecisionIsForgotten(t *testing.T) {
@@ -64,23 +60,5 @@ func TestACopyFromBeforeAFarmHadItsIDShowsWhatItLacks(t *testing.T) {
 		if f.Lacks(receipt) != lacks {
 			t.Errorf("want it to lack a change: %v", lacks)
 		}
-	}
-}
-
-func TestOnlyAnAcceptedLossUndoesARemovalOnAHost(t *testing.T) {
-	l := ledgerOn(crashfs.New(1), "h:1")
-	removed := func(name string) bool {
-		l.Revive(name)
-		return errors.Is(l.Take(recordOf(name)), store.ErrRemoved)
-	}
-	l.Welcome(Receipt{Farm: "farm"})
-	l.Refuse([]string{"lost", "repeated"})
-	if !removed("lost") {
-		t.Error("a name came back with no loss")
-	}
-	l.Welcome(Receipt{Farm: "farm", Pardons: 1})
-	l.Refuse([]string{"repeated", "later"})
-	if removed("lost") || !removed("repeated") || !removed("later") {
-		t.Errorf("the host refuses %v", l.Page().Removed)
 	}
 }

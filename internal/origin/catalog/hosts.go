@@ -118,9 +118,9 @@ func (s *State) merge(row Host, heard Heard) Host {
 	row.Statement, row.Present, row.Horizon = newer, heard.Present, max(row.Horizon, heard.Horizon)
 	row.LastHeard, row.Forked = s.Clock, row.Forked || !newer.continues(older)
 	if row.Forked {
-		row.Uses = sortedDigests(newer.Uses, older.Uses)
+		row.Uses = SortedDigests(newer.Uses, older.Uses)
 	}
-	if newer.Farm.shares(s.Farm) { // a name that it has heeded in another farm may be live in this one
+	if newer.Farm.Shares(s.Farm) { // a name that it has heeded in another farm may be live in this one
 		for _, name := range newer.Heeded {
 			row.Removals = max(row.Removals, s.Names[name].Removal)
 		}

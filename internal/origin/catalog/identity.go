@@ -10,16 +10,16 @@ import (
 // IsID reports whether a text has the form of a host's ID. The shorter ones were stored before IDs had secrets.
 var IsID = lazy.Matcher(`^[A-Z2-7]{16}([A-Z2-7]{8})?$`)
 
-const sealedLength = 24
+const idLength = 24
 
-// idOf is the ID that a secret proves. Every host has the same key, so that proves none.
-func idOf(secret string) string {
+// HostID is the ID that a secret proves. Every host has the same key, so that proves none.
+func HostID(secret string) string {
 	sum := sha256.Sum256([]byte(secret))
-	return base32.StdEncoding.EncodeToString(sum[:])[:sealedLength]
+	return base32.StdEncoding.EncodeToString(sum[:])[:idLength]
 }
 
-// sealed reports whether an ID has a secret.
-func sealed(id string) bool { return len(id) == sealedLength && IsID(id) }
+// HasSecret reports whether an ID has a secret.
+func HasSecret(id string) bool { return len(id) == idLength && IsID(id) }
 
 // Caller is a host as it speaks to an origin.
 type Caller struct {
@@ -32,7 +32,7 @@ type Caller struct {
 	LastWords []LastWord `json:"last_words,omitempty"`
 }
 
-func (c Caller) proven() bool { return idOf(c.Secret) == c.ID }
+func (c Caller) proven() bool { return HostID(c.Secret) == c.ID }
 
 // Former is an ID without a secret that a folder had stored, and where the folder stood when it gave that up.
 // The host's new ID takes over its claims.
@@ -44,5 +44,5 @@ type Former struct {
 
 // continues reports whether a host's row is that of the folder which gave the ID up, and not of a copy.
 func (f Former) continues(row Host) bool {
-	return !sealed(f.ID) && row.admits(Statement{Version: f.Version, Trail: f.Trail})
+	return !HasSecret(f.ID) && row.admits(Statement{Version: f.Version, Trail: f.Trail})
 }

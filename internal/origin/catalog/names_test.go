@@ -3,12 +3,10 @@ package catalog
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
-	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
 )
 
@@ -103,39 +101,6 @@ func TestARepeatedPublishUndoesNoRollback(t *testing.T) {
 	}
 	f.expectTag("latest", "rc1")
 	f.expectTag("nightly", "rc2")
-}
-
-func TestWhatKeepLastSpares(t *testing.T) {
-	f := newFarm(t)
-	for i := range 5 {
-		f.do(binding(fmt.Sprint("tagged", i), "latest"))
-	}
-	f.do(binding("untagged", "deleted"))
-	f.do(tagging("", "deleted"))
-	f.state.Clock += undoTime
-	for _, name := range []string{"used", "plain"} {
-		f.do(binding(name))
-	}
-	host := ledgerOn(crashfs.New(1), "h:1", recordOf("used").Digest)
-	must.Do(f.call(host))
-	for _, name := range []string{"commit1", "commit2"} {
-		commit := binding(name)
-		commit.Bind.Record.Commit = true
-		f.do(commit)
-	}
-	f.do(binding("bootable"))
-	f.do(binding("lost"))
-	rule := Retention{KeepLast: 1, KeepTagged: 3, Newest: f.Summary().Seq, Lacking: []string{"lost"}}
-	f.do(binding("since"))
-
-	if old := f.Try(f.begin(Command{Retire: &rule}))[0].Retired; !slices.Equal(old.Removed, []string{"commit1"}) || len(old.Unheard) != 3 {
-		t.Errorf("while the host is silent, the rule gives %+v", old)
-	}
-	rule.Heard = []string{host.Page().ID}
-	old := f.do(Command{Retire: &rule}).Retired
-	if got := fmt.Sprint(old.Removed, old.InUse, old.Tagged, old.WasTagged); got != "[tagged0 untagged plain commit1] [used] [tagged4] [tagged1 tagged2 tagged3]" {
-		t.Errorf("removed, in use, tagged and tagged before are %s", got)
-	}
 }
 
 func TestOnlyAnEntryAboutAWordHoldsUpItsLookup(t *testing.T) {

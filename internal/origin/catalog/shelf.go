@@ -114,7 +114,7 @@ func (c *Catalog) Spared() (held, unheld []store.Record) {
 func (c *Catalog) Uses() []piece.Name {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	return sortedDigests(slices.Collect(maps.Keys(users(c.hosts()))))
+	return SortedDigests(slices.Collect(maps.Keys(users(c.hosts()))))
 }
 
 // Plan says what the store may free, given the removed names whose records it cannot read.

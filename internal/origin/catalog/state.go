@@ -145,6 +145,12 @@ func sortedKeys[T any](m map[string]T) []string { return slices.Sorted(maps.Keys
 
 func compareDigests(a, b piece.Name) int { return bytes.Compare(a[:], b[:]) }
 
-func sortedDigests(lists ...[]piece.Name) []piece.Name {
+// SortedDigests returns the union of some lists, in the order that statements have.
+func SortedDigests(lists ...[]piece.Name) []piece.Name {
 	return slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(lists...)), compareDigests))
+}
+
+func listed(sorted []string, name string) bool {
+	_, found := slices.BinarySearch(sorted, name)
+	return found
 }

@@ -10,10 +10,10 @@ import (
 var ErrCloned = errors.New("a copy of this host's data folder has used its ID, so it takes a new one")
 
 const (
-	// trailRuns is how many runs a trail keeps once every origin has accepted it. Each costs 20 bytes in every statement.
-	trailRuns = 8
-	// maxTrailRuns bounds the trail of a host that some origin does not hear. A host that outgrows it takes a new ID.
-	maxTrailRuns = 256
+	// VersionsPerRun is how far apart the versions of two runs begin. It spares a host a write for each statement.
+	VersionsPerRun = 1 << 32
+	// TrailRuns is how many runs a trail keeps once every origin has accepted it. Each costs 20 bytes in every statement.
+	TrailRuns = 8
 )
 
 // A Trail is what a data folder has been through. Two copies of a folder leave different trails, however alike their machines are.
@@ -21,11 +21,14 @@ const (
 // It is replaced, never changed in place.
 type Trail []uint64
 
-func (t Trail) started() Trail { return append(slices.Clone(t), uint64(rand.Uint32())<<32) }
+// Started adds a new run.
+func (t Trail) Started() Trail { return append(slices.Clone(t), uint64(rand.Uint32())<<32) }
 
-func (t Trail) shortened() Trail { return t[max(0, len(t)-trailRuns):] }
+// Shortened keeps the last TrailRuns.
+func (t Trail) Shortened() Trail { return t[max(0, len(t)-TrailRuns):] }
 
-func (t Trail) took() Trail {
+// Took counts an attach in the latest run.
+func (t Trail) Took() Trail {
 	t = slices.Clone(t)
 	t[len(t)-1]++
 	return t
@@ -49,5 +52,5 @@ func (s Statement) continues(earlier Statement) bool {
 		return s.Trail[i] >= last || i == len(s.Trail)-1
 	}
 	// A trail is shortened only once every origin has accepted it, so what it no longer reaches back to has been compared.
-	return s.Version/versionsPerRun >= earlier.Version/versionsPerRun+uint64(len(s.Trail))
+	return s.Version/VersionsPerRun >= earlier.Version/VersionsPerRun+uint64(len(s.Trail))
 }

@@ -15,7 +15,6 @@ import (
 	"sync"
 	"time"
 
-	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/gate"
 	"swarmboot/internal/platform/keys"
@@ -43,9 +42,9 @@ type Client struct {
 	// expected has further addresses that the operator has given for the farm's origins. See Expect.
 	expected []string
 
-	ledger *catalog.Ledger // nil unless the client is a host's
-	absent sync.Map        // the error of each origin whose last check-in failed, or that a command did without
-	drains sync.Map        // for each origin, the grid.Drain with which it last listed this host
+	host   Host     // nil unless the client is a host's
+	absent sync.Map // the error of each origin whose last check-in failed, or that a command did without
+	drains sync.Map // for each origin, the grid.Drain with which it last listed this host
 	// reports has, for each origin, the channel by which ReportNow wakes its check-in.
 	reports sync.Map
 

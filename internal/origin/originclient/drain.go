@@ -52,11 +52,11 @@ func (q Quorum) isWhole() bool {
 
 // Leave takes a host that has no disks out of the farm. If it fails, the host has left but the farm may not know, so call it again.
 func (c *Client) Leave(ctx context.Context, absence catalog.Absence) error {
-	if err := c.ledger.Leave(absence); err != nil {
+	if err := c.host.Leave(absence); err != nil {
 		return retry.Later(err)
 	}
-	caller := c.ledger.Statement()
-	for ; !caller.Left; caller = c.ledger.Statement() {
+	caller := c.host.Statement()
+	for ; !caller.Left; caller = c.host.Statement() {
 		if !retry.Sleep(ctx, 20*time.Millisecond) {
 			return retry.Later(errors.New("the host is still fetching an image"))
 		}

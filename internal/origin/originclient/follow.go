@@ -24,7 +24,7 @@ import (
 const (
 	reportPeriod = time.Second      // while the report changes
 	repeatPeriod = 30 * time.Second // while it does not
-	savePeriod   = 2 * time.Second  // of the ledger, for changes that nobody waits for
+	savePeriod   = 2 * time.Second  // of the host's identity, for changes that nobody waits for
 )
 
 // checkInBackoff paces a host that cannot check in. A farm of up to 10,000 hosts then tries each origin at most some 13,000 times a second.
@@ -78,7 +78,7 @@ func (c *Client) Follow(ctx context.Context, f Follower) {
 	for _, origin := range c.origins {
 		all.Go(func() { host.follow(ctx, origin) })
 	}
-	host.keepLedger(ctx)
+	host.keepSaved(ctx)
 	all.Wait()
 }
 
@@ -92,20 +92,20 @@ type following struct {
 	unheard atomic.Int32
 }
 
-// keepLedger saves the ledger as it changes, and once more after ctx has ended.
-func (f *following) keepLedger(ctx context.Context) {
+// keepSaved saves the host's identity as it changes, and once more after ctx has ended.
+func (f *following) keepSaved(ctx context.Context) {
 	tick := time.NewTicker(savePeriod)
 	defer tick.Stop()
-	for failing, ended, changed := false, false, f.client.ledger.Changed(); !ended; {
+	for failing, ended, changed := false, false, f.client.host.Changed(); !ended; {
 		select {
 		case <-tick.C:
 		case <-changed:
 		case <-ctx.Done():
 		}
-		ended, changed = ctx.Err() != nil, f.client.ledger.Changed()
-		err := f.client.ledger.Save()
+		ended, changed = ctx.Err() != nil, f.client.host.Changed()
+		err := f.client.host.Save()
 		if err != nil && !failing {
-			f.Log.Warn("gc spares this host's images until it can save its ledger", "err", err)
+			f.Log.Warn("gc spares this host's images until it can save its identity", "err", err)
 		}
 		failing = err != nil
 	}
@@ -119,7 +119,7 @@ func (f *following) follow(ctx context.Context, origin string) {
 	heard := sync.OnceFunc(func() {
 		left := f.unheard.Add(-1)
 		if left == 0 {
-			f.client.ledger.Accepted()
+			f.client.host.Accepted()
 		}
 	})
 	returning := false
@@ -163,7 +163,7 @@ func (f *following) roster() ([]grid.Member, originapi.RosterSums) {
 }
 
 func (f *following) hello(origin string, returning bool, sums originapi.RosterSums) originapi.Hello {
-	hello := originapi.Hello{Self: f.Self, Run: f.run, Caller: f.client.ledger.Statement(), Origins: f.client.origins, Roster: sums, Identifies: f.Identifies}
+	hello := originapi.Hello{Self: f.Self, Run: f.run, Caller: f.client.host.Statement(), Origins: f.client.origins, Roster: sums, Identifies: f.Identifies}
 	if f.Report != nil {
 		report := f.Report()
 		hello.Self.Drain, hello.Self.Mbit, hello.Self.Stock = report.Drain, report.Mbit, report.Stock
@@ -171,7 +171,7 @@ func (f *following) hello(origin string, returning bool, sums originapi.RosterSu
 	listed, _ := f.client.drains.Load(origin)
 	listedDrain, _ := listed.(grid.Drain)
 	hello.Returning = returning && listedDrain == hello.Self.Drain
-	for _, known := range f.client.ledger.Page().Attachable() {
+	for _, known := range f.client.host.Attachable() {
 		hello.Knows = append(hello.Knows, known.Name)
 	}
 	return hello
@@ -179,8 +179,8 @@ func (f *following) hello(origin string, returning bool, sums originapi.RosterSu
 
 // checkIn runs one check-in until it breaks.
 func (f *following) checkIn(ctx context.Context, origin string, returning bool, told *heardReports, welcomed func()) error {
-	ledger := f.client.ledger
-	if err := ledger.ReadyToSpeak(); err != nil {
+	host := f.client.host
+	if err := host.ReadyToSpeak(); err != nil {
 		return err
 	}
 	trust := f.client.ring.Trust()
@@ -199,7 +199,7 @@ func (f *following) checkIn(ctx context.Context, origin string, returning bool, 
 	sender.Go(func() { _ = json.NewEncoder(pulses).Encode(hello) }) // the request reports any failure
 	body, err := f.client.post(ctx, origin, originapi.PathCheckIn, outgoing)
 	if errors.Is(err, originapi.ErrCloned) {
-		ledger.Renew(hello.Caller.ID)
+		host.Renew(hello.Caller.ID)
 	}
 	if err != nil {
 		return err
@@ -238,15 +238,15 @@ func (f *following) checkIn(ctx context.Context, origin string, returning bool, 
 		if err := f.matchRevocations(ctx, origin, update.Revoked, &tried); err != nil {
 			return err
 		}
-		if err := ledger.Keep(update.Receipt); err != nil {
+		if err := host.Keep(update.Receipt); err != nil {
 			return err
 		}
 		if update.Trash != nil {
-			ledger.Heed(origin, *update.Trash)
+			host.Heed(origin, *update.Trash)
 		}
 		if len(update.Images)+len(update.Unlisted)+len(update.Tags) > 0 || update.Receipt.Farm != "" {
 			bulletin = bulletin.With(catalog.Bulletin{Receipt: update.Receipt, Images: update.Images, Tags: update.Tags}, update.Unlisted)
-			ledger.Hear(hello.Caller.ID, bulletin)
+			host.Hear(hello.Caller.ID, bulletin)
 		}
 		for _, member := range update.Members {
 			if member.Addr == f.Self.Addr {
@@ -280,9 +280,9 @@ func (f *following) answer(ctx context.Context, ask originapi.Ask, replies chan<
 }
 
 func (f *following) heed(welcome originapi.Welcome) {
-	f.client.ledger.Welcome(welcome.Receipt)
-	f.client.ledger.Pass(welcome.Version)
-	f.client.ledger.Refuse(welcome.Removed)
+	f.client.host.Welcome(welcome.Receipt)
+	f.client.host.Pass(welcome.Version)
+	f.client.host.Refuse(welcome.Removed)
 	if welcome.Clash {
 		f.Log.Error("another host has this one's address, so peers cannot reach both: give each its own with --advertise", "addr", f.Self.Addr)
 	}
@@ -303,7 +303,7 @@ func (f *following) sendPulses(ctx context.Context, to *json.Encoder, id string,
 	var reported originapi.Report
 	var sent time.Time
 	for due := true; ; {
-		changed, now := f.client.ledger.Changed(), f.client.ledger.Statement()
+		changed, now := f.client.host.Changed(), f.client.host.Statement()
 		pulse := originapi.Pulse{Reply: reply}
 		reply = nil
 		if now.Version != said {

@@ -24,7 +24,7 @@ const (
 )
 
 // SpeakFor makes this a host's client. Call it before Follow and Resolve.
-func (c *Client) SpeakFor(ledger *catalog.Ledger) { c.ledger = ledger }
+func (c *Client) SpeakFor(host Host) { c.host = host }
 
 // Resolve finds the image that a name or a tag means. It returns ErrNotFound only if every origin says so, or one
 // says ErrNowhere, and ErrRemoved if any does.
@@ -36,8 +36,8 @@ func (c *Client) Resolve(ctx context.Context, ref catalog.Ref) (Image, error) {
 	}
 	query := originapi.Query{Name: ref.Name}
 	var before catalog.Pointer
-	if c.ledger != nil {
-		query.By, before = new(c.ledger.Statement()), c.ledger.Pointer(ref.Name)
+	if c.host != nil {
+		query.By, before = new(c.host.Statement()), c.host.Pointer(ref.Name)
 	}
 	outcomes, err := gather(ctx, c, originapi.PathResolve, query, 1, func(first originapi.Answer) grace {
 		if first.Unconfirmed || first.AlwaysAlone {
@@ -50,17 +50,17 @@ func (c *Client) Resolve(ctx context.Context, ref catalog.Ref) (Image, error) {
 	}
 	c.doubtLoneAnswers(ref.Name, outcomes)
 	image, err := choose(ref.Name, outcomes)
-	if c.ledger != nil && (image.Tag != "" || errors.Is(err, originapi.ErrNotFound)) {
-		c.ledger.Confirm(before, image.Record)
+	if c.host != nil && (image.Tag != "" || errors.Is(err, originapi.ErrNotFound)) {
+		c.host.Confirm(before, image.Record)
 	}
 	if err != nil {
-		if c.ledger != nil {
-			c.ledger.Pass(0) // in case the origins have forgotten this host
+		if c.host != nil {
+			c.host.Pass(0) // in case the origins have forgotten this host
 		}
 		return Image{}, err
 	}
-	if c.ledger != nil && !image.Unsure {
-		c.ledger.Revive(image.Name)
+	if c.host != nil && !image.Unsure {
+		c.host.Revive(image.Name)
 	}
 	return image, image.explainRemoval(c.take(ref, image))
 }
@@ -75,7 +75,7 @@ func (image Image) explainRemoval(err error) error {
 
 // Recall is Resolve from the host's memory. The caller decides whether a tag as it was last known will do.
 func (c *Client) Recall(ref catalog.Ref) (image Image, err error) {
-	image.Record, err = c.ledger.LastKnown(ref.Name)
+	image.Record, err = c.host.LastKnown(ref.Name)
 	if errors.Is(err, originapi.ErrNotFound) { // Only the origins can say that an image does not exist.
 		return image, retry.Later(fmt.Errorf("this host no longer knows %s", ref.Name))
 	} else if err != nil {
@@ -104,10 +104,10 @@ func (c *Client) countAbsent(reason error) (count int) {
 }
 
 func (c *Client) take(ref catalog.Ref, image Image) error {
-	if err := ref.Check(image.Record); err != nil || c.ledger == nil {
+	if err := ref.Check(image.Record); err != nil || c.host == nil {
 		return err
 	}
-	return c.ledger.Take(image.Record)
+	return c.host.Take(image.Record)
 }
 
 // Gone reports whether every origin says at once that gc has freed the image with a digest.
@@ -120,8 +120,8 @@ func (c *Client) Gone(ctx context.Context, digest piece.Name) bool {
 
 // Release follows a Resolve or a Recall that succeeded, once the host lists the new VM or there will be none.
 func (c *Client) Release(image Image) {
-	if c.ledger != nil {
-		c.ledger.Drop(image.Digest)
+	if c.host != nil {
+		c.host.Drop(image.Digest)
 	}
 }
 

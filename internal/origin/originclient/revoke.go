@@ -51,7 +51,7 @@ func (c *Client) LearnRevocations(ctx context.Context) {
 // checkKeys precedes a lookup. A host that one origin has shut out must not take another's silence for an outage, and start a
 // guest whose pieces it cannot get.
 func (c *Client) checkKeys(ctx context.Context) error {
-	if c.ledger == nil {
+	if c.host == nil {
 		c.LearnRevocations(ctx)
 		return nil
 	}

@@ -28,7 +28,7 @@ type trashRules struct {
 	noHeeding bool // a host says that it has heeded a removal, and goes on attaching the image from memory
 }
 
-// A host is a model of a node's data folder, and of what catalog.Ledger says of it. The real one draws numbers that no seed decides.
+// A host is a model of a node's data folder, and of what identity.Host says of it. The real one draws numbers that no seed decides.
 type host struct {
 	secret  string
 	trail   catalog.Trail

@@ -1,28 +1,24 @@
-package catalog
+package identity
 
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 
 	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
 )
 
-func (f *farm) bulletin() Bulletin {
-	return Bulletin{f.Receipt(), slices.Concat(f.Live()), f.Pointers()}
-}
-
 // hear does what a host does with an origin's update.
-func hear(l *Ledger, b Bulletin) {
+func hear(l *Host, b catalog.Bulletin) {
 	must.Do(l.Keep(b.Receipt))
-	l.Hear(l.Page().ID, b)
+	l.Hear(l.State().ID, b)
 }
 
 // expectLastKnown takes "" for a word that the host must not attach from memory.
-func expectLastKnown(t *testing.T, l *Ledger, word, image string) {
+func expectLastKnown(t *testing.T, l *Host, word, image string) {
 	t.Helper()
 	if record, err := l.LastKnown(word); record.Name != image || (err == nil) != (image != "") {
 		t.Errorf("%s was last known as %q, not %q (%v)", word, record.Name, image, err)
@@ -30,10 +26,10 @@ func expectLastKnown(t *testing.T, l *Ledger, word, image string) {
 }
 
 // informedHost has heard of rc1, which has the tag latest.
-func informedHost(t *testing.T) (*farm, *crashfs.FS, *Ledger) {
+func informedHost(t *testing.T) (*farm, *crashfs.FS, *Host) {
 	f, disk := newFarm(t), crashfs.New(1)
 	f.do(binding("rc1", "latest"))
-	l := ledgerOn(disk, "a:1")
+	l := hostOn(disk, "a:1")
 	must.Pass(t, f.call(l))
 	hear(l, f.bulletin())
 	return f, disk, l
@@ -42,7 +38,7 @@ func informedHost(t *testing.T) (*farm, *crashfs.FS, *Ledger) {
 func TestAHostKeepsWhatItHasHeardOverARestart(t *testing.T) {
 	_, disk, l := informedHost(t)
 	must.Pass(t, l.Save())
-	l = ledgerOn(disk, "a:1")
+	l = hostOn(disk, "a:1")
 	expectLastKnown(t, l, "rc1", "rc1")
 	expectLastKnown(t, l, "latest", "rc1")
 	expectLastKnown(t, l, "rc2", "")
@@ -62,8 +58,8 @@ func TestALaggingOriginBringsBackNoTagAndNoName(t *testing.T) {
 	f.do(removal("rc1"))
 	l.Heed("origin", f.Trash())
 	hear(l, lagging)
-	if _, err := l.LastKnown("rc1"); !errors.Is(err, store.ErrRemoved) || len(l.Page().Attachable()) != 1 {
-		t.Errorf("the removed name gives %v, and the host may attach %v", err, l.Page().Attachable())
+	if _, err := l.LastKnown("rc1"); !errors.Is(err, store.ErrRemoved) || len(l.State().Attachable()) != 1 {
+		t.Errorf("the removed name gives %v, and the host may attach %v", err, l.State().Attachable())
 	}
 }
 
@@ -85,19 +81,19 @@ func TestGCSparesAnImageThatAnAbsentHostHasOnlyHeardOf(t *testing.T) {
 
 func TestAHostDropsWhatItHasHeardOnceThatMayBeWrongOrUnspared(t *testing.T) {
 	otherBytes := store.Record{Name: "rc1", Digest: recordOf("other").Digest}
-	for name, happen := range map[string]func(*farm, *Ledger){
-		"it takes a new ID": func(f *farm, l *Ledger) {
-			shared := l.Page().ID
+	for name, happen := range map[string]func(*farm, *Host){
+		"it takes a new ID": func(f *farm, l *Host) {
+			shared := l.State().ID
 			l.Renew(shared)
 			l.Hear(shared, f.bulletin())
 		},
-		"it joins another farm": func(_ *farm, l *Ledger) { l.Welcome(Receipt{Farm: "rebuilt"}) },
-		"the farm accepts a loss": func(f *farm, l *Ledger) {
-			hear(l, Bulletin{Receipt: Receipt{Farm: f.Farm(), Pardons: 1}})
+		"it joins another farm": func(_ *farm, l *Host) { l.Welcome(catalog.Receipt{Farm: "rebuilt"}) },
+		"the farm accepts a loss": func(f *farm, l *Host) {
+			hear(l, catalog.Bulletin{Receipt: catalog.Receipt{Farm: f.Farm(), Pardons: 1}})
 			hear(l, f.bulletin())
 		},
-		"a store gives the name other data": func(_ *farm, l *Ledger) { hear(l, Bulletin{Images: []store.Record{otherBytes}}) },
-		"no origin has the name":            func(_ *farm, l *Ledger) { l.Unknow("rc1") },
+		"a store gives the name other data": func(_ *farm, l *Host) { hear(l, catalog.Bulletin{Images: []store.Record{otherBytes}}) },
+		"no origin has the name":            func(_ *farm, l *Host) { l.Unknow("rc1") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, _, l := informedHost(t)
@@ -112,12 +108,12 @@ func TestAHostDropsWhatItHasHeardOnceThatMayBeWrongOrUnspared(t *testing.T) {
 func TestACopiedFolderHasHeardOfNothing(t *testing.T) {
 	_, disk, l := informedHost(t)
 	must.Pass(t, l.Save())
-	expectLastKnown(t, ledgerOn(disk, "b:1"), "rc1", "")
+	expectLastKnown(t, hostOn(disk, "b:1"), "rc1", "")
 }
 
 func TestAStoreOutsideTheFarmsLogTeachesAHostNothing(t *testing.T) {
 	_, _, l := informedHost(t)
-	hear(l, Bulletin{Images: []store.Record{recordOf("proposed")}})
+	hear(l, catalog.Bulletin{Images: []store.Record{recordOf("proposed")}})
 	expectLastKnown(t, l, "proposed", "")
 	expectLastKnown(t, l, "latest", "rc1")
 }
@@ -141,7 +137,7 @@ func TestAHostKeepsTheNewestImagesAndThoseWithTags(t *testing.T) {
 	for i := range maxKnown + 1 {
 		record := recordOf(fmt.Sprint("build", i))
 		record.Seq = uint64(2 + i)
-		hear(l, Bulletin{Receipt: f.Receipt(), Images: []store.Record{record}})
+		hear(l, catalog.Bulletin{Receipt: f.Receipt(), Images: []store.Record{record}})
 	}
 	expectLastKnown(t, l, "build0", "")
 	expectLastKnown(t, l, "build1", "build1")

@@ -1,4 +1,4 @@
-package catalog
+package identity
 
 import (
 	"errors"
@@ -7,21 +7,17 @@ import (
 	"time"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
 )
 
-func ephemeralLedger(vms ...piece.Name) *Ledger {
-	return OpenLedger(LedgerConfig{FS: crashfs.New(1), Path: "/host.json", Addr: "h:1", VMs: func() []piece.Name { return vms }, Ephemeral: time.Hour, Log: quiet})
-}
-
-func (f *farm) lapseAfter(d time.Duration) {
-	f.now = f.now.Add(d)
-	f.log(Command{Lapse: true})
+func ephemeralHost(vms ...piece.Name) *Host {
+	return Open(Config{FS: crashfs.New(1), Path: "/host.json", Addr: "h:1", VMs: func() []piece.Name { return vms }, Ephemeral: time.Hour, Log: quiet})
 }
 
 func TestAnEphemeralHostsSilenceCountsOnlyWhileTheFarmMissesIt(t *testing.T) {
-	f, host := newFarm(t), ephemeralLedger(rc)
+	f, host := newFarm(t), ephemeralHost(rc)
 	f.do(binding("rc"))
 	must.Do(f.Arrive(host.Statement()))
 	f.report()
@@ -42,7 +38,7 @@ func TestAnEphemeralHostsSilenceCountsOnlyWhileTheFarmMissesIt(t *testing.T) {
 }
 
 func TestALapsedHostThatSpeaksAgainTakesItsImageBack(t *testing.T) {
-	f, host := newFarm(t), ephemeralLedger(rc)
+	f, host := newFarm(t), ephemeralHost(rc)
 	f.do(binding("rc"))
 	must.Do(f.call(host))
 	f.do(removal("rc"))
@@ -52,13 +48,13 @@ func TestALapsedHostThatSpeaksAgainTakesItsImageBack(t *testing.T) {
 }
 
 func TestDepartedHostsLeaveNothingInTheState(t *testing.T) {
-	f, news := newFarm(t), News{}
+	f, news := newFarm(t), catalog.News{}
 	f.do(binding("rc"))
 	for i := range 20_000 {
-		news[fmt.Sprint(i)] = Heard{Statement: Statement{Left: i%2 == 0, Ephemeral: time.Duration(i%2) * time.Hour}, Horizon: 1}
+		news[fmt.Sprint(i)] = catalog.Heard{Statement: catalog.Statement{Left: i%2 == 0, Ephemeral: time.Duration(i%2) * time.Hour}, Horizon: 1}
 	}
-	f.log(Command{Hear: news})
-	must.Do(f.call(ledgerOn(crashfs.New(1), "lasting:1")))
+	f.log(catalog.Command{Hear: news})
+	must.Do(f.call(hostOn(crashfs.New(1), "lasting:1")))
 	if f.LapseDue() {
 		t.Error("hosts lapse at once")
 	}
@@ -71,20 +67,20 @@ func TestDepartedHostsLeaveNothingInTheState(t *testing.T) {
 func TestAHostHasLeftOnlyOnceItUsesNothing(t *testing.T) {
 	f, disk := newFarm(t), crashfs.New(1)
 	f.do(binding("rc"))
-	host := ledgerOn(disk, "h:1")
+	host := hostOn(disk, "h:1")
 	must.Pass(t, f.call(host), host.Take(recordOf("rc")))
 	before := host.Statement()
-	must.Pass(t, host.Leave(UntilRestart))
-	if err := host.Take(recordOf("rc")); host.Statement().Left || !errors.Is(err, ErrLeft) {
+	must.Pass(t, host.Leave(catalog.UntilRestart))
+	if err := host.Take(recordOf("rc")); host.Statement().Left || !errors.Is(err, catalog.ErrLeft) {
 		t.Errorf("with an image on its way to a VM, it says %+v, and a further one gives %v", host.Statement(), err)
 	}
 	host.Drop(rc)
 	must.Do(f.call(host))
 	f.do(removal("rc"))
-	f.log(Command{Hear: News{before.ID: {Statement: before.Statement, Horizon: 1}}}) // from an origin that is late
-	f.expectFreed(DefaultGrace, "rc")
+	f.log(catalog.Command{Hear: catalog.News{before.ID: {Statement: before.Statement, Horizon: 1}}}) // from an origin that is late
+	f.expectFreed(catalog.DefaultGrace, "rc")
 
-	again := ledgerOn(disk, "h:1")
+	again := hostOn(disk, "h:1")
 	if _, err := again.Recall("rc"); err == nil || again.Statement().ID == before.ID || again.Statement().Left {
 		t.Errorf("after a restart it is %+v, and recalling the image gives %v", again.Statement(), err)
 	}

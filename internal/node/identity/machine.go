@@ -1,4 +1,4 @@
-package catalog
+package identity
 
 import "slices"
 
@@ -13,7 +13,7 @@ type Machine struct {
 // follows reports whether this can be the machine that a folder last ran on. Either part is enough:
 // a container gets a new card at each start, and a machine keeps its cards over a reboot.
 func (m Machine) follows(last Machine) bool {
-	if last.Boot == "" && len(last.Cards) == 0 { // stored before ledgers had this
+	if last.Boot == "" && len(last.Cards) == 0 { // stored before the file had this
 		return true
 	}
 	return m.Boot != "" && m.Boot == last.Boot || slices.ContainsFunc(m.Cards, func(card string) bool { return slices.Contains(last.Cards, card) })

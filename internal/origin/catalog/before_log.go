@@ -25,8 +25,8 @@ const (
 	// logFile is package raftlog's. Beside it, tombstones with no sound marker do not show that the folder is from before farms had IDs.
 	logFile = "log.json"
 
-	// originalFarm is every farm from before there were IDs.
-	originalFarm FarmID = "original"
+	// OriginalFarm is every farm from before there were IDs.
+	OriginalFarm FarmID = "original"
 )
 
 var olderFiles = []string{"farm.json", "hosts.json", "contacts.json", "starts.json", "released.json", "holds.json", "remembered.json", "peers.json",
@@ -78,7 +78,7 @@ func ReadSeed(disk vfs.FS, dir string, st *store.Store) (seed Seed, err error) {
 	seed.Records, recordsErr = st.Records()
 	seed.Removed, removedErr = st.Removed()
 	if _, noLog := disk.Stat(filepath.Join(dir, logFile)); seed.Farm == "" && len(seed.Removed) > 0 && noLog != nil {
-		seed.Farm = originalFarm
+		seed.Farm = OriginalFarm
 	}
 	unreadable, unreadableErr := st.UnreadableRemoved()
 	for key := range unreadable {
@@ -143,7 +143,7 @@ func (r *olderReader) catalog() olderCatalog {
 	r.lost = r.lost || !found && spare.Founded
 	c.Farm = cmp.Or(c.Farm, spare)
 	if c.Farm.ID == "" && len(c.Names)+len(c.Tags)+len(c.Members)+len(c.Hosts) > 0 {
-		c.Farm = olderFarm{originalFarm, true}
+		c.Farm = olderFarm{OriginalFarm, true}
 	}
 	contacts, _ := statefile.Read[map[string]struct{}](r.disk, filepath.Join(r.dir, "contacts.json"), 1) // --peers should have them too
 	for addr := range contacts {
@@ -162,7 +162,7 @@ func (r *olderReader) firstRelease() olderCatalog {
 				host := c.Hosts[addr]
 				host.Addr = addr
 				if file == "holds.json" {
-					host.Uses = sortedDigests(host.Uses, []piece.Name{digest})
+					host.Uses = SortedDigests(host.Uses, []piece.Name{digest})
 				}
 				c.Hosts[addr] = host
 			}
@@ -194,7 +194,7 @@ func (c *olderCatalog) merge(other olderCatalog) {
 		}
 		a.Forked = a.Forked || b.Forked || !a.continues(b.Statement)
 		if a.Forked || a.Version == 0 { // origins kept 0.1.0's holds apart
-			a.Uses = sortedDigests(a.Uses, b.Uses)
+			a.Uses = SortedDigests(a.Uses, b.Uses)
 		}
 		return a
 	})

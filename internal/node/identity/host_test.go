@@ -1,4 +1,4 @@
-package catalog
+package identity
 
 import (
 	"errors"
@@ -8,6 +8,7 @@ import (
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
 )
@@ -21,11 +22,11 @@ func failing(disk *crashfs.FS, kind crashfs.Kind, err error) {
 	})
 }
 
-func TestALedgerThatCannotBeReadKeepsItsID(t *testing.T) {
+func TestAHostThatCannotReadItsFileKeepsItsID(t *testing.T) {
 	disk := crashfs.New(1)
-	id := ledgerOn(disk, "h:1").Page().ID
+	id := hostOn(disk, "h:1").State().ID
 	failing(disk, crashfs.Read, syscall.EIO)
-	l := ledgerOn(disk, "h:1")
+	l := hostOn(disk, "h:1")
 	if l.ReadyToSpeak() == nil || l.ReadyToAttach() == nil {
 		t.Error("it would act without its ledger")
 	}
@@ -36,16 +37,16 @@ func TestALedgerThatCannotBeReadKeepsItsID(t *testing.T) {
 	}
 }
 
-func TestRunsThatCannotSaveTheLedgerAreNotTakenForCopies(t *testing.T) {
+func TestRunsThatCannotSaveTheFileAreNotTakenForCopies(t *testing.T) {
 	f, disk := newFarm(t), crashfs.New(1)
 	for run, full := range []bool{false, true, true, false, true, false} {
 		failing(disk, crashfs.Write, map[bool]error{true: syscall.ENOSPC}[full])
-		l := ledgerOn(disk, "h:1", piece.Name{byte(1 + run)})
+		l := hostOn(disk, "h:1", piece.Name{byte(1 + run)})
 		must.Do(l.ReadyToSpeak())
 		if attaches := l.ReadyToAttach() == nil; attaches == full {
 			t.Errorf("run %d may attach: %v", run, attaches)
 		}
-		id := l.Page().ID
+		id := l.State().ID
 		for range 3 {
 			must.Do(f.call(l))
 			l.Pass(f.Host(id).Version)
@@ -59,28 +60,28 @@ func TestRunsThatCannotSaveTheLedgerAreNotTakenForCopies(t *testing.T) {
 func TestAHostSpeaksOnlyUnderAnIDThatItWillKeep(t *testing.T) {
 	disk := crashfs.New(1)
 	failing(disk, crashfs.Write, syscall.ENOSPC)
-	if ledgerOn(disk, "h:1").ReadyToSpeak() == nil {
+	if hostOn(disk, "h:1").ReadyToSpeak() == nil {
 		t.Error("a restart would leave the origins waiting for this ID")
 	}
 }
 
-func TestTheLedgerKeepsTheImagesUsedLast(t *testing.T) {
-	l := ledgerOn(crashfs.New(1), "h:1")
+func TestAHostKeepsTheImagesUsedLast(t *testing.T) {
+	l := hostOn(crashfs.New(1), "h:1")
 	for i := range maxKnown + 10 {
 		must.Do(l.Take(store.Record{Name: fmt.Sprint("build", i), Digest: piece.Name{2}}))
 		if i%100 == 0 {
 			must.Do(l.Take(store.Record{Name: "base", Digest: piece.Name{1}}))
 		}
 	}
-	if _, err := l.Recall("base"); err != nil || len(l.Page().Known) != maxKnown {
-		t.Errorf("it knows %d images (%v)", len(l.Page().Known), err)
+	if _, err := l.Recall("base"); err != nil || len(l.State().Known) != maxKnown {
+		t.Errorf("it knows %d images (%v)", len(l.State().Known), err)
 	}
 }
 
 func TestAHostThatTakesANewIDKeepsItsNamesToTheirBytes(t *testing.T) {
-	l := ledgerOn(crashfs.New(1), "h:1")
+	l := hostOn(crashfs.New(1), "h:1")
 	must.Do(l.Take(store.Record{Name: "rc", Digest: piece.Name{1}}))
-	l.Renew(l.Page().ID)
+	l.Renew(l.State().ID)
 	if _, err := l.Recall("rc"); err == nil {
 		t.Error("it would attach an image that no origin spares for this ID")
 	}
@@ -90,7 +91,7 @@ func TestAHostThatTakesANewIDKeepsItsNamesToTheirBytes(t *testing.T) {
 }
 
 func TestANameThatNoOriginHasKeepsItsBytesOnAHostThatUsedIt(t *testing.T) {
-	l, used := ledgerOn(crashfs.New(1), "h:1"), store.Record{Name: "rc", Digest: piece.Name{1}}
+	l, used := hostOn(crashfs.New(1), "h:1"), store.Record{Name: "rc", Digest: piece.Name{1}}
 	must.Do(l.Take(used))
 	l.Unknow("rc")
 	if _, err := l.Recall("rc"); err == nil {
@@ -103,14 +104,14 @@ func TestANameThatNoOriginHasKeepsItsBytesOnAHostThatUsedIt(t *testing.T) {
 }
 
 func TestAHostKeepsTheLatestReceiptOfItsFarm(t *testing.T) {
-	l := ledgerOn(crashfs.New(1), "h:1")
-	receipt := func(farm FarmID, pardons, number uint64) Receipt {
-		return Receipt{Farm: farm, Pardons: pardons, Point: Point{number, "id"}}
+	l := hostOn(crashfs.New(1), "h:1")
+	receipt := func(farm catalog.FarmID, pardons, number uint64) catalog.Receipt {
+		return catalog.Receipt{Farm: farm, Pardons: pardons, Point: catalog.Point{Number: number, ID: "id"}}
 	}
-	for _, step := range []struct{ heard, kept Receipt }{
+	for _, step := range []struct{ heard, kept catalog.Receipt }{
 		{receipt("a", 0, 5), receipt("a", 0, 5)},
 		{receipt("a", 0, 4), receipt("a", 0, 5)}, // from an origin that lags, or has been rolled back
-		{Receipt{}, receipt("a", 0, 5)},
+		{catalog.Receipt{}, receipt("a", 0, 5)},
 		{receipt("a", 1, 2), receipt("a", 1, 2)},
 		{receipt("a", 0, 9), receipt("a", 1, 2)},
 	} {
@@ -119,12 +120,12 @@ func TestAHostKeepsTheLatestReceiptOfItsFarm(t *testing.T) {
 			t.Errorf("after %+v it keeps %+v", step.heard, kept)
 		}
 	}
-	if err := l.Keep(receipt("b", 0, 1)); !errors.Is(err, ErrOtherFarm) {
+	if err := l.Keep(receipt("b", 0, 1)); !errors.Is(err, catalog.ErrOtherFarm) {
 		t.Errorf("another farm's receipt gave %v", err)
 	}
 	l.Refuse([]string{"rc"})
 	l.Welcome(receipt("b", 0, 1))
-	if page := l.Page(); page.Receipt != receipt("b", 0, 1) || len(page.Removed) > 0 {
-		t.Errorf("in its new farm it has %+v", page)
+	if state := l.State(); state.Receipt != receipt("b", 0, 1) || len(state.Removed) > 0 {
+		t.Errorf("in its new farm it has %+v", state)
 	}
 }
