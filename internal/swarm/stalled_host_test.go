@@ -10,7 +10,7 @@ import (
 	"swarmboot/internal/swarm/wire"
 )
 
-// The host's socket is full of demand, which needs no receipt, before the window lets its prefetch through.
+// The host's socket is full of demand, which needs no ack, before the window lets its prefetch through.
 func TestAHostThatStopsReadingLeavesTheWindowToOthers(t *testing.T) {
 	const size, demand, prefetch = 32 << 10, 1024, 32 // the prefetch is the whole window
 	f, data := newFarm(t), make([]byte, size)

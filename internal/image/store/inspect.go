@@ -102,7 +102,7 @@ func (in *inspection) checkWith(ctx context.Context, copies entries, judge func(
 			news = in.judged(copies[i].location, sound[i]) || news
 		}
 		if news {
-			in.amendReceipt(p)
+			in.amendCheckRecord(p)
 		}
 	}
 	return sound, nil
@@ -208,7 +208,7 @@ func (s *Store) suspect(at location) {
 	}
 }
 
-// judged notes what an inspection showed of a copy, and reports whether its pack's receipt must change.
+// judged notes what an inspection showed of a copy, and reports whether its pack's check record must change.
 func (s *Store) judged(at location, sound bool) (news bool) {
 	if sound {
 		noted, _ := s.bad.LoadAndDelete(at)

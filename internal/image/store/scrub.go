@@ -17,7 +17,7 @@ const scrubEvery = 3 * 24 * time.Hour
 type Scrubber struct {
 	store *Store
 	pace  func(ctx context.Context, bytes int) error
-	tried map[Scrubbing]time.Time // stands in for receipts that could not be written
+	tried map[Scrubbing]time.Time // stands in for check records that could not be written
 }
 
 // A Scrubbing is a pack that is due to be read.
@@ -33,7 +33,7 @@ func (s *Store) NewScrubber(pace func(ctx context.Context, bytes int) error) *Sc
 }
 
 // Due lists the packs that have changed, have not been checked lately or lack their sums, the longest unchecked first.
-// It also deletes the receipts and sums of packs that are gone.
+// It also deletes the check records and sums of packs that are gone.
 func (c *Scrubber) Due() ([]Scrubbing, error) {
 	s := c.store
 	notes := map[string][]string{}
@@ -56,7 +56,7 @@ func (c *Scrubber) Due() ([]Scrubbing, error) {
 		job := Scrubbing{p.size, p, string(stamp)}
 		checked[job] = c.tried[job]
 		if time.Since(checked[job]) >= scrubEvery && s.hasSums(p) {
-			checked[job] = s.readReceipt(p).checked
+			checked[job] = s.readCheckRecord(p).checked
 		}
 		if time.Since(checked[job]) >= scrubEvery {
 			due = append(due, job)
@@ -114,6 +114,6 @@ func (c *Scrubber) Scrub(ctx context.Context, job Scrubbing) (lost int, err erro
 	if lost > 0 { // it is due again after a restart, which may follow a change of cable
 		checked = checked.Add(-scrubEvery)
 	}
-	s.writeReceipt(p, []byte(job.stamp), checked)
+	s.writeCheckRecord(p, []byte(job.stamp), checked)
 	return lost, nil
 }

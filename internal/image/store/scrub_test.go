@@ -22,10 +22,10 @@ func rot(t *testing.T, s *Store, stored []byte) {
 	must.Pass(t, os.Chtimes(path, time.Time{}, before.ModTime()))
 }
 
-// age makes every receipt older.
+// age makes every check record older.
 func age(s *Store, by time.Duration) {
 	for _, p := range s.recent().packs {
-		s.writeReceipt(p, must.Get(s.stamp(p.name)), s.readReceipt(p).checked.Add(-by))
+		s.writeCheckRecord(p, must.Get(s.stamp(p.name)), s.readCheckRecord(p).checked.Add(-by))
 	}
 }
 
@@ -45,14 +45,14 @@ func scrubAll(t *testing.T, s *Store) (packs, lost int) {
 	return len(due), lost
 }
 
-func TestAPackIsDueUnlessItsReceiptIsBeyondDoubt(t *testing.T) {
+func TestAPackIsDueUnlessItsCheckRecordIsBeyondDoubt(t *testing.T) {
 	for doubt, raise := range map[string]func(*Store){
 		"none":        func(*Store) {},
 		"it is old":   func(s *Store) { age(s, scrubEvery) },
 		"it is ahead": func(s *Store) { age(s, -time.Hour) },
 		"it is lost":  func(s *Store) { must.Pass(t, s.fs.RemoveAll(s.path(checkedDir))) },
 		"it is cut": func(s *Store) {
-			must.Pass(t, os.Truncate(s.path(checkedDir, mustList(t, s, checkedDir)[0]), int64(receiptHeaderBytes-1)))
+			must.Pass(t, os.Truncate(s.path(checkedDir, mustList(t, s, checkedDir)[0]), int64(checkRecordHeaderBytes-1)))
 		},
 		"the pack was written": func(s *Store) {
 			must.Pass(t, os.Chtimes(s.path(packsDir, mustList(t, s, packsDir)[0]), time.Time{}, time.Now().Add(time.Second)))
@@ -90,7 +90,7 @@ func TestAScrubReadsWhatIsDueAndRemembersDamage(t *testing.T) {
 	}
 	must.Pass(t, s.fs.Remove(s.path(packsDir, mustList(t, s, packsDir)[0])))
 	if scrubAll(t, s); len(mustList(t, s, checkedDir)) != len(mustList(t, s, packsDir)) {
-		t.Error("a receipt outlived its pack")
+		t.Error("a check record outlived its pack")
 	}
 }
 

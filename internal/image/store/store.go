@@ -24,7 +24,7 @@ const (
 	removedDir  = "removed"
 	incomingDir = "incoming" // files being written; only ReadIncoming reads them
 	reserveDir  = "reserve"
-	checkedDir  = "checked" // receipts, named as their packs are
+	checkedDir  = "checked" // check records, named as their packs are
 	sumsDir     = "sums"    // likewise
 )
 
@@ -56,18 +56,18 @@ type Store struct {
 	dir       string
 	packBytes int64 // a pack is closed once it holds this much
 
-	table      atomic.Pointer[table]
-	refreshing sync.Mutex    // held while the next table is read from the disk
-	refreshes  atomic.Uint64 // started
-	files      openFiles
-	trying     atomic.Int32 // calls of TryRead
-	bad        sync.Map     // locations that have failed a read and passed no inspection since, and whether a receipt lists each
-	losses     atomic.Uint64
-	loosened   atomic.Int64 // see WithSpareRoom
-	receipting sync.Mutex   // held while a receipt is written
-	writers    sync.Map     // set of *Writer
-	hints      hintIndex
-	samples    samples
+	table          atomic.Pointer[table]
+	refreshing     sync.Mutex    // held while the next table is read from the disk
+	refreshes      atomic.Uint64 // started
+	files          openFiles
+	trying         atomic.Int32 // calls of TryRead
+	bad            sync.Map     // locations that have failed a read and passed no inspection since, and whether a check record lists each
+	losses         atomic.Uint64
+	loosened       atomic.Int64 // see WithSpareRoom
+	recordingCheck sync.Mutex   // held while a check record is written
+	writers        sync.Map     // set of *Writer
+	hints          hintIndex
+	samples        samples
 
 	leases     sync.Map     // set of *Lease
 	collecting sync.RWMutex // shared: a lease is answering; exclusive: pieces are being deleted

@@ -10,7 +10,7 @@ import (
 )
 
 // A pack's sums are a file with sumsMagic, and then a sum for each of the pack's rows. With them, a row's seal can be checked
-// without reading its piece, and a piece that is read needs no SHA-256. Like a receipt, they vouch for nothing by themselves and are
+// without reading its piece, and a piece that is read needs no SHA-256. Like a check record, they vouch for nothing by themselves and are
 // never synced: a sum that is wrong or lost costs only that reading or hashing.
 const (
 	sumsMagic = "swbsums1"

@@ -280,7 +280,7 @@ func (s *Store) addPack(t *table, name string) entries {
 	if len(rows) > 0 {
 		p.firstRow = rows[0].place.offset
 	}
-	for _, at := range s.readReceipt(p).damaged {
+	for _, at := range s.readCheckRecord(p).damaged {
 		s.judged(at, false)
 	}
 	return added

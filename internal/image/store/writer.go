@@ -224,7 +224,7 @@ func (w *Writer) Commit() error {
 	for _, p := range packs {
 		s.writeSums(p.name, p.sums)
 		if stamp, err := s.stamp(p.name); err == nil {
-			s.writeReceipt(&pack{name: p.name}, stamp, time.Now())
+			s.writeCheckRecord(&pack{name: p.name}, stamp, time.Now())
 		}
 	}
 	_, err := s.refresh()

@@ -23,7 +23,7 @@
 //     So a pong's delay is the path's, and demand can overtake prefetch. Package sendqueue has the order of pieces.
 //   - Only an origin holds demand back, and only while its own network card has a queue: see uplink. Any other bottleneck is shared out
 //     by TCP, and the callers' windows keep its queue short.
-//   - While the way to an origin has a queue, a caller's requests are batched (batcher.go). Pings and receipts are timed, so they never wait.
+//   - While the way to an origin has a queue, a caller's requests are batched (batcher.go). Pings and acks are timed, so they never wait.
 //
 // # Locks
 //

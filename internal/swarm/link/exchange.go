@@ -62,7 +62,7 @@ func (e *exchange) run(receive func(*wire.Message)) error {
 		receive(&m)
 		e.unread -= wire.HeaderSize + m.TailSize()
 		if e.unread <= 0 || m.Kind == wire.Mark {
-			e.answer() // a receipt is timed, so it cannot wait
+			e.answer() // an ack is timed, so it cannot wait
 		}
 	}
 	close(readEnded)

@@ -257,7 +257,7 @@ func (c *Client) pop(onlyDemand bool) (sendqueue.Item, bool) {
 	return c.queue.Pop()
 }
 
-// endBatch reports whether the batch needs a receipt.
+// endBatch reports whether the batch needs an ack.
 func (c *Client) endBatch() bool {
 	s := c.server
 	s.mu.Lock()

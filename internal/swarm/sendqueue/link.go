@@ -56,14 +56,14 @@ type Link struct {
 
 	charged  int // this link's part of the window; it counts in Queue.inFlight unless stalled
 	batch    int // the part of that which was popped since the last Sent
-	sent     []receipt
+	sent     []sentBatch
 	unsentAt time.Duration // the first Tick since the link last took a piece that was ready for it; 0 if there was none
 	owing    bool          // it is in Queue.owing
 	stalled  bool
 	path     pace.Path
 }
 
-type receipt struct {
+type sentBatch struct {
 	charge int
 	at     time.Duration
 }
@@ -119,7 +119,7 @@ func (l *Link) deal(item Item) {
 	l.waiting[piece.Demand] = slices.Insert(items, at, item)
 }
 
-// Apply acts on the caller's promotions, cancellations and receipts, and ignores other messages.
+// Apply acts on the caller's promotions, cancellations and acks, and ignores other messages.
 func (l *Link) Apply(m *wire.Message, now time.Duration) {
 	switch m.Kind {
 	case wire.Promote:
@@ -256,16 +256,16 @@ func (l *Link) Withdraw(item Item) {
 	l.wake()
 }
 
-// Sent ends a batch. If it reports true, the caller must be asked for a receipt.
-func (l *Link) Sent(now time.Duration) (wantsReceipt bool) {
+// Sent ends a batch. If it reports true, the caller must be asked for an ack.
+func (l *Link) Sent(now time.Duration) (wantsAck bool) {
 	if l.batch == 0 {
 		return false
 	}
-	l.sent, l.batch = append(l.sent, receipt{l.batch, now}), 0
+	l.sent, l.batch = append(l.sent, sentBatch{l.batch, now}), 0
 	return true
 }
 
-// got takes the receipt for the oldest batch.
+// got takes the ack for the oldest batch.
 func (l *Link) got(now time.Duration) {
 	if len(l.sent) == 0 {
 		return
@@ -310,7 +310,7 @@ func (l *Link) next(urgency piece.Urgency) Item {
 	return item
 }
 
-// overdue reports that the caller is holding up its part of the window: it owes a receipt, or it reads too little for more to be sent.
+// overdue reports that the caller is holding up its part of the window: it owes an ack, or it reads too little for more to be sent.
 func (l *Link) overdue(now time.Duration) bool {
 	return len(l.sent) > 0 && now-l.sent[0].at > stallTime || l.unsentAt != 0 && now-l.unsentAt > stallTime
 }

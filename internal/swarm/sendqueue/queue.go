@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// BatchBytes is how much a link sends in one turn, with one system call and one receipt.
+	// BatchBytes is how much a link sends in one turn, with one system call and one ack.
 	BatchBytes = 128 << 10
 	// TickInterval is how often a paced queue with pieces in flight needs a Tick. It is a quarter of stallTime.
 	TickInterval = 25 * time.Millisecond
@@ -23,7 +23,7 @@ const (
 // Queue holds what all of a server's links are waiting for.
 //
 // A paced queue also keeps the prefetch that is on the wire, over all links, within a window,
-// and needs receipts for it. Demand is never held back.
+// and needs acks for it. Demand is never held back.
 type Queue struct {
 	window   *pace.Window // nil if not paced
 	inFlight int          // bytes granted or sent to links that are not stalled

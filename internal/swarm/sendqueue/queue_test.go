@@ -107,7 +107,7 @@ func TestQueuePinsBoundedMemory(t *testing.T) {
 }
 
 // A stalled link may recover, fill the window, and stall again; only a Tick can notice that.
-func TestTicksGoOnWhileAStalledLinkOwesReceipts(t *testing.T) {
+func TestTicksGoOnWhileAStalledLinkOwesAcks(t *testing.T) {
 	q, _, _ := full(t)
 	q.Tick(2 * stallTime)
 	if !q.NeedsTick() {
@@ -132,11 +132,11 @@ func TestGuestsTakeTurns(t *testing.T) {
 	}
 }
 
-func TestDemandAloneNeedsNoReceipt(t *testing.T) {
+func TestDemandAloneNeedsNoAck(t *testing.T) {
 	l := New(true).Open(func() {})
 	push(l, 1, piece.Demand)
 	if _, ok := l.Pop(); !ok || l.Sent(0) {
-		t.Error("the piece must leave without a receipt")
+		t.Error("the piece must leave without an ack")
 	}
 }
 

@@ -11,17 +11,17 @@ import (
 )
 
 const (
-	receiptMagic = "swbrcpt2"
+	checkRecordMagic = "swbrcpt2"
 	// The magic is followed by the pack's size and time of modification, and then the time of the check.
-	receiptStampBytes  = len(receiptMagic) + 8 + 8
-	receiptHeaderBytes = receiptStampBytes + 8
-	receiptRowBytes    = 4 + 4
+	checkRecordStampBytes  = len(checkRecordMagic) + 8 + 8
+	checkRecordHeaderBytes = checkRecordStampBytes + 8
+	checkRecordRowBytes    = 4 + 4
 )
 
-// A receipt says when a pack was last read through, and which of its copies are damaged. It vouches for nothing,
+// A check record says when a pack was last read through, and which of its copies are damaged. It vouches for nothing,
 // so it is never synced: a wrong one costs only a reading.
-type receipt struct {
-	checked time.Time // zero if there is no receipt, or the pack's file has changed since
+type checkRecord struct {
+	checked time.Time // zero if there is no check record, or the pack's file has changed since
 	damaged []location
 }
 
@@ -31,14 +31,14 @@ func (s *Store) stamp(packName string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	stamp := binary.BigEndian.AppendUint64([]byte(receiptMagic), uint64(info.Size()))
+	stamp := binary.BigEndian.AppendUint64([]byte(checkRecordMagic), uint64(info.Size()))
 	return binary.BigEndian.AppendUint64(stamp, uint64(info.ModTime().UnixNano())), nil
 }
 
-// writeReceipt takes the stamp that the pack had before its check. A failure only means that the pack is read again.
-func (s *Store) writeReceipt(p *pack, stamp []byte, checked time.Time) {
-	s.receipting.Lock()
-	defer s.receipting.Unlock()
+// writeCheckRecord takes the stamp that the pack had before its check. A failure only means that the pack is read again.
+func (s *Store) writeCheckRecord(p *pack, stamp []byte, checked time.Time) {
+	s.recordingCheck.Lock()
+	defer s.recordingCheck.Unlock()
 	data := binary.BigEndian.AppendUint64(stamp, uint64(checked.UnixNano()))
 	for bad := range s.bad.Range {
 		if at := bad.(location); at.pack == p.number {
@@ -59,24 +59,24 @@ func (s *Store) writeNote(folder, packName string, data []byte) {
 	}
 }
 
-// amendReceipt keeps a restart from forgetting a pack's damage, and makes the pack due for a scrub.
-func (s *Store) amendReceipt(p *pack) {
+// amendCheckRecord keeps a restart from forgetting a pack's damage, and makes the pack due for a scrub.
+func (s *Store) amendCheckRecord(p *pack) {
 	if stamp, err := s.stamp(p.name); err == nil {
-		s.writeReceipt(p, stamp, time.Unix(0, 0))
+		s.writeCheckRecord(p, stamp, time.Unix(0, 0))
 	}
 }
 
-func (s *Store) readReceipt(p *pack) (r receipt) {
+func (s *Store) readCheckRecord(p *pack) (r checkRecord) {
 	data, err := vfs.ReadFile(s.fs, s.path(checkedDir, p.name))
-	if err != nil || len(data) < receiptHeaderBytes || !bytes.HasPrefix(data, []byte(receiptMagic)) {
+	if err != nil || len(data) < checkRecordHeaderBytes || !bytes.HasPrefix(data, []byte(checkRecordMagic)) {
 		return r
 	}
-	for row := range slices.Chunk(data[receiptHeaderBytes:], receiptRowBytes) {
-		if len(row) == receiptRowBytes {
+	for row := range slices.Chunk(data[checkRecordHeaderBytes:], checkRecordRowBytes) {
+		if len(row) == checkRecordRowBytes {
 			r.damaged = append(r.damaged, location{p.number, binary.BigEndian.Uint32(row), binary.BigEndian.Uint32(row[4:])})
 		}
 	}
-	checked := time.Unix(0, int64(binary.BigEndian.Uint64(data[receiptStampBytes:])))
+	checked := time.Unix(0, int64(binary.BigEndian.Uint64(data[checkRecordStampBytes:])))
 	if stamp, err := s.stamp(p.name); err == nil && bytes.HasPrefix(data, stamp) && !checked.After(time.Now()) { // or the clock was wrong
 		r.checked = checked
 	}
