@@ -48,7 +48,7 @@ type keyBook struct {
 	changed    chan struct{} // holds a token while a save is due
 	pulled     sync.Map      // the addresses of the members that have given their revocations in this run
 	announcing sync.Mutex    // held from reading the ring's sum until the roster has it
-	sealed     bool          // the store is a backup, whose seal goes with the first save
+	isBackup   bool          // the store has offline.BackupFile, which goes with the first save
 
 	mu      sync.Mutex
 	seen    []string
@@ -97,12 +97,12 @@ func (o *Origin) openKeyBook() error {
 	if err != nil {
 		return err
 	}
-	seal, err := statefile.ReadOrSetAside[offline.Seal](o.disk, filepath.Join(o.dir, offline.SealFile), offline.SealVersion, o.log)
-	if !seal.Taken.IsZero() {
+	backup, err := statefile.ReadOrSetAside[offline.BackupRecord](o.disk, filepath.Join(o.dir, offline.BackupFile), offline.BackupVersion, o.log)
+	if !backup.Taken.IsZero() {
 		o.log.Warn("this store is a backup, so a key that was revoked since works again unless another member or a host knows better: "+
-			"check `swarmboot revoke --list`, and revoke again any that it lacks", "taken", seal.Taken)
-		o.peers.ring.Recall(seal.Revocations)
-		o.keyBook.sealed = true
+			"check `swarmboot revoke --list`, and revoke again any that it lacks", "taken", backup.Taken)
+		o.peers.ring.Recall(backup.Revocations)
+		o.keyBook.isBackup = true
 		o.keyBook.saveSoon()
 	}
 	return err
@@ -140,8 +140,8 @@ func (o *Origin) saveKeyBook() error {
 	err := o.withRoom(func() error {
 		return statefile.Write(sharedFiles{o.disk}, filepath.Join(o.dir, keysFile), keysVersion, record)
 	})
-	if err == nil && b.sealed {
-		b.sealed = o.disk.Remove(filepath.Join(o.dir, offline.SealFile)) != nil
+	if err == nil && b.isBackup {
+		b.isBackup = o.disk.Remove(filepath.Join(o.dir, offline.BackupFile)) != nil
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()

@@ -99,11 +99,11 @@ func (f Folder) copyFrom(ctx context.Context, backup *store.Backup, dir string, 
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(f.Dir, SealFile)
-	seal, _ := statefile.Read[Seal](f.FS, path, SealVersion) // a copy of a backup is as old as that
-	seal.Taken = cmp.Or(seal.Taken, began)
-	seal.Revocations, _ = f.revocations()
-	return errors.Join(statefile.WriteWithMode(f.FS, path, SealVersion, seal, 0o644), copyProfiles(ctx, backup, dir), f.copyAccess(dir))
+	path := filepath.Join(f.Dir, BackupFile)
+	record, _ := statefile.Read[BackupRecord](f.FS, path, BackupVersion) // a copy of a backup is as old as that
+	record.Taken = cmp.Or(record.Taken, began)
+	record.Revocations, _ = f.revocations()
+	return errors.Join(statefile.WriteWithMode(f.FS, path, BackupVersion, record, 0o644), copyProfiles(ctx, backup, dir), f.copyAccess(dir))
 }
 
 // copyAccess lets a group that may publish into the store do so in a restored one. The backup's own folder stays closed to it.
