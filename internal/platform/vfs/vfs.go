@@ -20,6 +20,7 @@ type FS interface {
 	MkdirAll(path string, perm fs.FileMode) error
 	ReadDir(path string) ([]fs.DirEntry, error)
 	Stat(path string) (fs.FileInfo, error)
+	Birth(path string) (Birth, error)
 	Rename(from, to string) error
 	// Link fails with fs.ErrExist if to exists.
 	Link(from, to string) error

@@ -12,6 +12,8 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+
+	"swarmboot/internal/platform/vfs"
 )
 
 // Kind names an operation, after the method that performs it.
@@ -99,6 +101,9 @@ func (f *FS) Space(string) (free, size int64, err error) {
 
 // FreeInodes implements vfs.FS.
 func (f *FS) FreeInodes(string) int64 { return math.MaxInt64 }
+
+// Birth implements vfs.FS, as a file system that keeps none.
+func (f *FS) Birth(string) (vfs.Birth, error) { return 0, nil }
 
 // Mounting implements vfs.FS. Crash and Remount change it, and Kill does not.
 func (f *FS) Mounting(string) string { return strconv.Itoa(f.crashes + f.remounts) }
