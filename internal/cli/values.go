@@ -13,8 +13,8 @@ import (
 	"swarmboot/internal/monitor"
 	"swarmboot/internal/node"
 	"swarmboot/internal/node/records"
-	"swarmboot/internal/origin"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/serve"
 	"swarmboot/internal/swarm/grid"
 )
 
@@ -27,7 +27,7 @@ var checks = map[string]func(string) error{
 	"pprof":     checkListen,
 	"monitor":   checkMonitor,
 	"advertise": node.CheckAdvertise,
-	"rack":      origin.CheckLabel,
+	"rack":      serve.CheckLabel,
 	"site":      grid.CheckSite,
 	"name":      store.CheckName,
 	"tag":       store.CheckName,

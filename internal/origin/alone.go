@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"swarmboot/internal/origin/fleet"
 	"swarmboot/internal/platform/health"
 )
 
@@ -60,15 +61,8 @@ func (o *Origin) reviewLoneAnswers() error {
 
 // isReliedOn reports whether the farm has names but no ID, and a host takes it for all that there is.
 func (o *Origin) isReliedOn() bool {
-	if summary := o.catalog.Summary(); summary.Farm != "" || summary.Seq == 0 || !o.catalog.Upgraded() || time.Since(o.started) < returnTime {
+	if summary := o.catalog.Summary(); summary.Farm != "" || summary.Seq == 0 || !o.catalog.Upgraded() || time.Since(o.started) < fleet.ReturnTime {
 		return false
 	}
-	return o.visits.ofLargerFarm(1) == "" && slices.ContainsFunc(o.visits.list(), func(v *visit) bool { return len(v.Origins) == 1 })
-}
-
-// showVisitors looks again at the receipts with which the hosts have checked in.
-func (o *Origin) showVisitors() {
-	for _, v := range o.visits.list() {
-		o.show(v.Caller.Receipt)
-	}
+	return o.fleet.OfLargerFarm(1) == "" && o.fleet.AnyNamesOneOrigin()
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/fleet"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/test/must"
 	"swarmboot/test/slow"
@@ -41,7 +42,7 @@ func TestAnOriginOnASnapshotFromItsLoneDaysWaitsForCallsAndThenOwnsUp(t *testing
 		first.startOn(snapshot)
 		lookUp("latest")
 		lookUp("stable")
-		if waited := time.Since(began); waited < returnTime {
+		if waited := time.Since(began); waited < fleet.ReturnTime {
 			t.Errorf("it gave a tag %v after its start, before a member that runs is sure to have called", waited)
 		}
 

@@ -1,37 +1,18 @@
 package origin
 
 import (
-	"context"
 	"slices"
-	"time"
 
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/serve"
 )
 
 // This file logs who has done what. Every member logs the entries that it applies, so the record outlasts any one machine,
 // and no member can change the farm without the others' logging it.
 
-// audit logs a request that changes something outside the log, with the key that made it.
-func (o *Origin) audit(ctx context.Context, change string, details ...any) {
-	o.auditBy(authorOf(ctx), time.Time{}, change, details...)
-}
-
-func (o *Origin) auditBy(author catalog.Author, at time.Time, change string, details ...any) {
-	details = append(details, "key", author.Key, "from", author.Addr)
-	if !at.IsZero() { // a member that catches up writes the line much later
-		details = append(details, "at", at)
-	}
-	o.log.Info(change, details...)
-}
-
-func authorOf(ctx context.Context) catalog.Author {
-	from := callerOf(ctx)
-	return catalog.Author{Key: from.String(), Addr: from.addr}
-}
-
 // auditEntry is called with the log's lock held.
 func (o *Origin) auditEntry(command catalog.Command, outcome catalog.Outcome) {
-	audit := func(change string, details ...any) { o.auditBy(command.By, command.At, change, details...) }
+	audit := func(change string, details ...any) { serve.AuditBy(o.log, command.By, command.At, change, details...) }
 	if command.Bind != nil && command.Bind.Rereaders > 0 {
 		audit("bootable", "image", outcome.Image.Name, "digest", outcome.Image.Digest, "tags", slices.Concat(command.Bind.Tags, command.Bind.Later))
 	} else if command.Bind != nil {

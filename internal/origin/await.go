@@ -7,23 +7,24 @@ import (
 
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/serve"
 )
 
 // await is a long poll. It says false if it has to wait, and true once a lookup is worth making.
 // That is only a hint, so it needs no confirming by the log.
 func (o *Origin) await(w http.ResponseWriter, r *http.Request) error {
-	ref, err := decode[catalog.Ref](w, r)
+	ref, err := serve.Decode[catalog.Ref](w, r)
 	if err != nil {
 		return err
 	} else if err := store.CheckName(ref.Name); err != nil {
-		return refused("%w", err)
+		return serve.Refused("%w", err)
 	}
 	for first := true; ; first = false {
 		changed := o.catalog.Changed()
 		if o.hasVerdict(ref) {
-			return send(w, []byte("true\n"))
+			return serve.Send(w, []byte("true\n"))
 		} else if first {
-			_ = send(w, []byte("false\n")) // a failure ends the request's context
+			_ = serve.Send(w, []byte("false\n")) // a failure ends the request's context
 		}
 		select {
 		case <-changed:

@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/serve"
 )
 
 // giveMoment tells a backup which change its copy must have.
@@ -40,10 +41,10 @@ func (o *Origin) admitAfterRestore(ctx context.Context, command catalog.Command)
 
 // permitPardon lets only the farm's own key end a restore from a backup, since any other may have been revoked after it was taken.
 func (o *Origin) permitPardon(ctx context.Context) error {
-	if callerOf(ctx).IsFarm() {
+	if serve.CallerOf(ctx).IsFarm() {
 		return nil
 	} else if err := o.confirm(ctx); err != nil || o.checkRestored() == nil {
 		return err
 	}
-	return refused("only the farm's own key may accept the loss after a restore from a backup, which lacks any later revocation: give --key farm.key")
+	return serve.Refused("only the farm's own key may accept the loss after a restore from a backup, which lacks any later revocation: give --key farm.key")
 }

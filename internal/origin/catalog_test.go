@@ -12,6 +12,7 @@ import (
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/node/identity"
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/chores"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
@@ -65,7 +66,7 @@ func TestAnIdleOriginDoesNoWorkForRemovedNames(t *testing.T) {
 				}
 				return false
 			})
-			time.Sleep(2*lookPeriod + reportPause)
+			time.Sleep(2*chores.LookPeriod + reportPause)
 			return touches.Load() == 0
 		})
 	})
@@ -84,8 +85,8 @@ func TestCopiesOfAWholeDiskBecomeTwoHosts(t *testing.T) {
 		shared, second := page.ID, r.hostOn(copied, 1)
 		eventually(t, "each has an ID of its own at both origins", func() bool {
 			a, b := first.identity.State().ID, second.identity.State().ID
-			one, other := r.origins[0].visits.up(), r.origins[1].visits.up()
-			return a != shared && b != shared && one[a] && one[b] && other[a] && other[b]
+			one, other := r.origins[0].fleet.IsUp, r.origins[1].fleet.IsUp
+			return a != shared && b != shared && one(a) && one(b) && other(a) && other(b)
 		})
 		operator := r.client(keys.Publisher)
 		eventually(t, "the shared ID is forgotten", func() bool { _, err := operator.Forget(t.Context(), shared, false); return err == nil })
@@ -107,7 +108,7 @@ func TestAForgottenHostThatReturnsLosesWhatWasFreed(t *testing.T) {
 		// A check-in that began or ended after the forgetting would make it a host again.
 		eventually(t, "it checks in", func() bool { up, _ := h.count(); return up > 0 })
 		h.leave()
-		eventually(t, "it has left", func() bool { return r.origins[0].visits.count() == 0 })
+		eventually(t, "it has left", func() bool { return r.origins[0].fleet.CheckIns() == 0 })
 		eventually(t, "it is forgotten", func() bool { was, _ := operator.Forget(t.Context(), h.addr, true); return was.Host })
 		_, err := operator.Remove(t.Context(), []string{"rc"})
 		must.Pass(t, err)
@@ -143,7 +144,7 @@ func TestAHostThatIsForgottenAsSoonAsItLeavesStaysForgotten(t *testing.T) {
 		r.publish("rc", tinyImage)
 		h, late := r.joined(0), r.origins[1]
 		r.awaitRow(h)
-		eventually(t, "it has checked in with both", func() bool { return r.origins[0].visits.count()+late.visits.count() == 2 })
+		eventually(t, "it has checked in with both", func() bool { return r.origins[0].fleet.CheckIns()+late.fleet.CheckIns() == 2 })
 		late.awaitHosts(t.Context())
 		must.Pass(t, late.farm.reporting.Acquire(t.Context(), 1)) // it is slow to report the departure
 		time.AfterFunc(time.Second, func() { late.farm.reporting.Release(1) })
@@ -155,15 +156,4 @@ func TestAHostThatIsForgottenAsSoonAsItLeavesStaysForgotten(t *testing.T) {
 			t.Errorf("the farm has %+v again", hosts)
 		}
 	})
-}
-
-// up returns the IDs of the hosts that are checked in.
-func (all *visits) up() map[string]bool {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	ids := map[string]bool{}
-	for v := range all.open {
-		ids[v.Caller.ID] = true
-	}
-	return ids
 }

@@ -14,6 +14,7 @@ import (
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originclient"
+	"swarmboot/internal/origin/replica"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/upload"
 	"swarmboot/test/must"
@@ -211,16 +212,19 @@ func TestATagGoesOnlyToAnImageThatSomeOriginHasWhole(t *testing.T) {
 
 func TestALossIsCountedWhileAnotherImageIsMended(t *testing.T) {
 	t.Parallel()
-	r := rigOnRealDisks(t, 2)
+	r := rigOnRealDisks(t, 1)
 	s, slow := r.origins[0], r.publish("slow", randomImage(1, 1<<20))
 	ofSlow, lost := s.packs(), r.publish("lost", randomImage(2, 1<<20))
-	must.Pass(t, s.fetching.Acquire(t.Context(), 1)) // no mending ends
-	defer s.fetching.Release(1)
+	config := s.replicaConfig(0)
+	config.Others = func(func(string, *originclient.Client) bool) { <-s.Done() } // no mending ends
+	stuck := replica.New(config)
+	stuck.Start()
+	<-stuck.Counted()
 	for _, pack := range ofSlow {
 		must.Pass(t, os.Remove(pack))
 	}
-	eventually(t, "the first loss is counted", func() bool { return !s.census.whole(slow.Digest) })
+	eventually(t, "the first loss is counted", func() bool { return !stuck.Whole(slow.Digest) })
 	time.Sleep(100 * time.Millisecond) // for that census to end its counting; if it is later, the test only proves less
 	s.empty("packs/*")
-	eventually(t, "the second loss is counted", func() bool { return !s.census.whole(lost.Digest) })
+	eventually(t, "the second loss is counted", func() bool { return !stuck.Whole(lost.Digest) })
 }

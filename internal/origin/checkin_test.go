@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/serve"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/swarm/grid"
 	"swarmboot/test/memnet"
@@ -97,7 +98,7 @@ func TestAHostCannotSendTheFarmALongText(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		h := r.joined(0)
-		h.with(func() { h.stock = grid.Stock(strings.Repeat("x", maxLabel+1)) })
+		h.with(func() { h.stock = grid.Stock(strings.Repeat("x", serve.MaxLabel+1)) })
 		eventually(t, "the origin has had the report", func() bool {
 			listed := r.origins[0].Hosts()[0]
 			return listed.Down || listed.Stock != grid.Stocked
@@ -123,7 +124,7 @@ func TestBadRequestsAreRefusedWithTheCause(t *testing.T) {
 			{keys.Node, originapi.Version, originapi.PathHandIn, `{"data":"AAAA"}`, "not a boot record"},
 			{keys.Node, originapi.Version, originapi.PathCheckIn, `{"self":{"addr":"nowhere"}}`, "not an address"},
 			{keys.Node, originapi.Version, originapi.PathCheckIn, `{"self":{"addr":"a:1"}}`, "has no ID"},
-			{keys.Node, originapi.Version, originapi.PathCheckIn, `{"self":{"addr":"a:1","drain":"` + strings.Repeat("x", maxLabel+1) + `"}}`, "is longer than"},
+			{keys.Node, originapi.Version, originapi.PathCheckIn, `{"self":{"addr":"a:1","drain":"` + strings.Repeat("x", serve.MaxLabel+1) + `"}}`, "is longer than"},
 			{keys.Node, originapi.Version, originapi.PathRaft, `{}`, "may not use"},
 			{keys.Publisher, originapi.Version, originapi.PathRaft, `{}`, "may not use"},
 			{keys.Origin, originapi.Version, originapi.PathRaft, `{`, "cannot read"},

@@ -10,11 +10,10 @@ import (
 	"slices"
 	"time"
 
-	"swarmboot/internal/image/index"
-	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/serve"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -25,11 +24,11 @@ func (o *Origin) giveRoll(r *http.Request, _ struct{}) (roll originapi.Roll, err
 	o.awaitHosts(ctx)
 	if err := o.confirm(ctx); err != nil {
 		return roll, err
-	} else if err := errors.Join(o.look(), o.takeStrays(ctx)); err != nil {
+	} else if err := errors.Join(o.shelf.Look(), o.shelf.TakeStrays(ctx)); err != nil {
 		return roll, err
 	}
 	roll.Summary, roll.Run = o.catalog.Summary(), o.farm.run
-	roll.Up, roll.Heard = o.visits.callRoll(ctx, o.catalog.Heeding)
+	roll.Up, roll.Heard = o.fleet.CallRoll(ctx)
 	roll.Readers, roll.Now = o.holds.readers(), time.Now().UTC()
 	o.awaitFirstCount()
 	for _, image := range o.Images() {
@@ -43,7 +42,7 @@ func (o *Origin) giveRoll(r *http.Request, _ struct{}) (roll originapi.Roll, err
 // try serves a dry run.
 func (o *Origin) try(r *http.Request, commands []catalog.Command) ([]catalog.Outcome, error) {
 	if len(commands) == 0 {
-		return nil, refused("there is nothing to try")
+		return nil, serve.Refused("there is nothing to try")
 	} else if err := o.confirm(r.Context()); err != nil {
 		return nil, err
 	}
@@ -54,10 +53,10 @@ func (o *Origin) try(r *http.Request, commands []catalog.Command) ([]catalog.Out
 // collect frees the data of the images that the log has freed.
 func (o *Origin) collect(r *http.Request, c originapi.Collection) (report store.Report, err error) {
 	ctx := r.Context()
-	o.buried.Store(nil)
+	o.shelf.CompareAnew()
 	if err := o.confirm(ctx); err != nil {
 		return report, err
-	} else if err := errors.Join(o.bury(), o.look()); err != nil {
+	} else if err := errors.Join(o.shelf.Bury(), o.shelf.Look()); err != nil {
 		return report, err
 	}
 	unreadable, err := o.store.UnreadableRemoved()
@@ -71,63 +70,18 @@ func (o *Origin) collect(r *http.Request, c originapi.Collection) (report store.
 	plan.DryRun, plan.Strict = c.DryRun, c.Strict
 	plan.Keep = append(plan.Keep, originapi.Reading(o.holds.readers(), 0)...) // the sweep may have missed a client that was cut off
 	report, err = o.store.Collect(ctx, plan)
-	if errors.Is(err, store.ErrPublishing) || o.completes(ctx, err) {
+	if errors.Is(err, store.ErrPublishing) || o.replica.Completes(ctx, err) {
 		return report, fmt.Errorf("%w: one with --store on the origin's machine, a backup, or a copy from another origin", store.ErrPublishing)
 	} else if err != nil || c.DryRun {
 		return report, err
 	}
-	_ = o.keepRoom() // the timer logs any failure
-	o.audit(ctx, "collected", "images", len(report.Images), "freed", report.Freed)
-	return report, errors.Join(o.look(), o.library.Prune(plan.Keep))
-}
-
-// completes fetches the image that a collection was refused for, and reports whether another origin has supplied it.
-// Beside an unreadable pack, the store cannot tell a page that is yet to be copied from one that is lost.
-func (o *Origin) completes(ctx context.Context, refusal error) bool {
-	var incomplete store.IncompleteError
-	if !errors.As(refusal, &incomplete) {
-		return false
-	}
-	for _, peer := range o.others {
-		if o.fetch(ctx, peer, store.Record{Digest: incomplete.Digest, Size: index.AnySize}) == nil {
-			return true
-		}
-	}
-	return false
-}
-
-// gone asks the store, since it keeps the pieces of a freed image that a host has claimed in time.
-func (o *Origin) gone(r *http.Request, digest piece.Name) (bool, error) {
-	if err := o.checkDigest(digest); !errors.Is(err, store.ErrNotFound) {
-		return false, err
-	}
-	missing, err := o.store.Missing(r.Context(), store.Record{Digest: digest, Size: index.AnySize})
-	return len(missing) > 0, err
-}
-
-// usage compares an image with the other live ones. That reads all their indexes, so requests take turns.
-func (o *Origin) usage(r *http.Request, name string) (store.Usage, error) {
-	if err := o.measuring.Acquire(r.Context(), 1); err != nil {
-		return store.Usage{}, err
-	}
-	defer o.measuring.Release(1)
-	image, err := o.catalog.Image(name)
-	if err != nil {
-		return store.Usage{}, err
-	}
-	others := slices.DeleteFunc(slices.Concat(o.catalog.Live()), func(other store.Record) bool { return other.Name == name })
-	return o.store.Usage(r.Context(), image, others)
-}
-
-// keepRoom tops up the store's reserve.
-func (o *Origin) keepRoom() error {
-	o.reserving.Lock()
-	defer o.reserving.Unlock()
-	return o.store.Reserve(o.ctx)
+	_ = o.replica.KeepRoom() // the timer logs any failure
+	serve.Audit(ctx, o.log, "collected", "images", len(report.Images), "freed", report.Freed)
+	return report, errors.Join(o.shelf.Look(), o.library.Prune(plan.Keep))
 }
 
 func (o *Origin) list(r *http.Request, query originapi.ListQuery) (catalog.Inventory, error) {
-	if err := o.look(); err != nil {
+	if err := o.shelf.Look(); err != nil {
 		return catalog.Inventory{}, retry.Later(err) // an origin whose disk has failed is as good as down
 	}
 	doubt := o.checkList(r.Context(), query)
@@ -137,9 +91,9 @@ func (o *Origin) list(r *http.Request, query originapi.ListQuery) (catalog.Inven
 	if doubt != nil {
 		inventory.Doubt = doubt.Error()
 	}
-	o.census.correct(inventory.Images)
+	o.correct(inventory.Images)
 	if query.CatchUp {
-		inventory.Visitors, inventory.Unaware = o.visits.addresses(o.otherOrigins())
+		inventory.Visitors, inventory.Unaware = o.fleet.Addresses(o.otherOrigins())
 	}
 	return inventory, nil
 }
@@ -149,11 +103,11 @@ func (o *Origin) checkList(ctx context.Context, query originapi.ListQuery) error
 	shown := o.farm.shown.Load()
 	reading, cancel := context.WithTimeout(ctx, tagTimeout)
 	defer cancel()
-	_ = o.takeStrays(reading) // the timer logs any failure
+	_ = o.shelf.TakeStrays(reading) // the timer logs any failure
 	err := o.farm.Read(reading, func(entry []byte) bool { return catalog.IDOf(entry) != "" })
 	if err == nil && query.CatchUp {
-		o.buried.Store(nil)
-		err = cmp.Or(o.confirm(ctx), o.report(ctx), o.farm.Rewrite(ctx), o.bury(), o.checkFellows(ctx))
+		o.shelf.CompareAnew()
+		err = cmp.Or(o.confirm(ctx), o.report(ctx), o.farm.Rewrite(ctx), o.shelf.Bury(), o.checkFellows(ctx))
 	}
 	return cmp.Or(err, o.checkHistory(shown))
 }

@@ -199,5 +199,5 @@ func TestDamageThatAReadFindsIsMended(t *testing.T) {
 	if err != nil || len(refs) != 1 {
 		t.Fatal(refs, err)
 	}
-	eventually(t, "the piece reads again", func() bool { _, err := damaged.read(refs[0].Name); return err == nil })
+	eventually(t, "the piece reads again", func() bool { _, err := damaged.replica.Read(refs[0].Name); return err == nil })
 }

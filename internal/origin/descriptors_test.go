@@ -20,7 +20,7 @@ func TestAnOriginWithoutDescriptorsRefusesNoPiece(t *testing.T) {
 			}
 			return nil
 		})
-		if _, err := s.read(record.Digest); err != nil || failures.Load() <= 20 {
+		if _, err := s.replica.Read(record.Digest); err != nil || failures.Load() <= 20 {
 			t.Errorf("after %d tries: %v", failures.Load(), err)
 		}
 	})

@@ -1,6 +1,19 @@
 // Package origin is the daemon beside a store. On one port it serves pieces to the swarm, and the control API of package originapi.
 // It runs the state machine of package catalog on the log of package raftlog. A witness is the same daemon with no images.
 //
+// # The parts
+//
+// This package keeps the origin's part in the log, and the requests that join several parts: lookups, changes, gc and health.
+// Each other subject has a package with its own state. Its Config lists all that it may use, and parts.go fills those in.
+//
+//   - ingest: uploads and their leases, rereading, and the finishing of publishes
+//   - replica: the store's pieces, which it counts, copies from other origins, scrubs and supplies
+//   - shelf: the store's records and tombstones
+//   - fleet: the hosts, their check-ins and their departures
+//   - announce: what hosts hear of images and tags
+//
+// They share three small packages: serve (requests), chores (goroutines) and precedence (guests' reads come first).
+//
 // # Looking up a name
 //
 // An attach writes nothing to the log. The host asks every origin, and takes the first answer that the log has confirmed. Lookups that
@@ -12,12 +25,6 @@
 //
 // If one of two origins dies in the middle of a tag's move, the other refuses that tag until the first is back, and names both images.
 //
-// # Hosts' check-ins
-//
-// Each node keeps a connection open to every origin, and counts as up if any of them says so. The other hosts hear at once when it joins
-// or stops, and after 7 s when it goes silent. While no origin can be reached, hosts keep the last roster. Package roster says what they
-// are sent. Over the same connection, an origin asks a host to drain, to count an image's pieces, or to say which images its disks use.
-//
 // # The farm's identity
 //
 // A farm gets an identity with its first change, which logs "this begins farm ID". It refuses that change if the command, or a host of an
@@ -27,12 +34,6 @@
 // Members of different farms exchange nothing. An origin turns away a host of another farm, unless its own farm has a majority and as many
 // origins as the host names. The host then moves to the origin's farm. It forgets what the old farm removed, and refuses a name that it has
 // used for other bytes.
-//
-// # Names that a store proposes
-//
-// `publish --store` writes an image into a folder, and its record proposes the name. The folder's origin puts that name in the log within
-// a second, or when it next starts. If the name means something else in the farm, the farm keeps the image as NAME.conflict-DIGEST. Until
-// the store has met the other members, a host that has never reached them gets the store's bytes for that name, as unconfirmed.
 //
 // # Collection
 //
@@ -49,27 +50,8 @@
 // a `publish --store` only while that starts or binds its name, and for a copy between origins, and gives up after 10 minutes. It waits
 // for a backup only while the last few packs are copied.
 //
-// # Warming the farm
-//
-// A wait for the farm ends when every host that is up and in service has the hot set and its share on disk. Those hosts also divide the
-// shares of any in their row that are down or draining, until these return.
-//
-//   - Once the last host is done, all are asked again, so one that has just died is not counted.
-//   - If a host goes down or is drained meanwhile, the wait lasts 10 s more, and then until the shares that have grown are fetched.
-//   - If a cache loses part of the image, a host is put back into service, or a share that did not fit has shrunk, the farm gets the
-//     order again, up to three times in all.
-//   - Hosts that start within ten minutes get the order too.
-//   - A host works on its latest 16 orders, of which the latest has the first call on its cache. If a command still waits for an earlier
-//     one, the host is given that again.
-//   - The wait is given up once no host has fetched another 512 pieces, or about 15 MB, for ten minutes. The hosts go on.
-//
 // # Memory
 //
 // An origin keeps at most 56 MiB of prefetch plans, and about 100 MB of live profiles. Compiling a plan briefly takes 20 to 45 MiB for an
 // image of 30 GB, and at most four are compiled at once.
-//
-// # Ephemeral hosts
-//
-// Time in which the origins are off, are paused or have no majority does not count toward an ephemeral host's silence. The images of
-// one that lapses get the trash's grace. If it returns, it keeps its disks, unless gc has freed their image meanwhile.
 package origin

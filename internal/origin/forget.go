@@ -12,6 +12,7 @@ import (
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/origin/raftlog"
+	"swarmboot/internal/origin/serve"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -29,7 +30,7 @@ func (o *Origin) who(r *http.Request, who originapi.Who) (hosts []originapi.Know
 		if !named && (who.SilentFor <= 0 || host.HasLeft() || host.Silence(clock) < who.SilentFor) {
 			continue
 		}
-		known := originapi.KnownHost{ID: id, Addr: host.Addr, Version: host.Version, Up: len(o.visits.of(id)) > 0}
+		known := originapi.KnownHost{ID: id, Addr: host.Addr, Version: host.Version, Up: o.fleet.IsUp(id)}
 		for _, digest := range host.Uses {
 			name := digest.String()[:catalog.ShortDigest]
 			if i := slices.IndexFunc(records, func(r store.Record) bool { return r.Digest == digest }); i >= 0 {
@@ -50,7 +51,7 @@ func (o *Origin) who(r *http.Request, who originapi.Who) (hosts []originapi.Know
 func (o *Origin) forget(r *http.Request, gone originapi.Forgetting) (was originapi.Forgotten, err error) {
 	was.Origin = o.awaitsMember(gone.Addr)
 	if !was.Origin {
-		was.Host = o.unlist(gone.Addr)
+		was.Host = o.fleet.Unlist(gone.Addr)
 		return was, nil
 	}
 	err = o.forgetMember(r.Context(), gone)
@@ -129,6 +130,6 @@ func (o *Origin) forgetMember(ctx context.Context, gone originapi.Forgetting) er
 	} else if err != nil {
 		return err
 	}
-	_, err := o.propose(ctx, catalog.Command{ForgetMember: gone.Addr, By: authorOf(ctx)})
+	_, err := o.propose(ctx, catalog.Command{ForgetMember: gone.Addr, By: serve.AuthorOf(ctx)})
 	return err
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,17 +24,18 @@ import (
 // askPeriod is the pause between asking the other origins how they are.
 const askPeriod = 2 * time.Second
 
+// votePeriod is the pause between looks at whether a member has got its vote.
+const votePeriod = 30 * time.Millisecond
+
 // condition is what an origin knows of its own health and the others'.
 type condition struct {
-	disk          health.Disk
-	storeBytes    atomic.Int64
-	lackingSpared atomic.Int64 // removed images that gc spares, and that it has yet to copy
-	wrongKey      health.Lately
-	unreadable    health.Lately            // a piece
-	dueKeys       atomic.Pointer[[]string] // the hosts'
-	others        atomic.Pointer[memberReports]
-	asking        sync.Map     // since when each member has owed an answer, by address
-	works         atomic.Value // a dashboard.Service
+	disk       health.Disk
+	storeBytes atomic.Int64
+	wrongKey   health.Lately
+	dueKeys    atomic.Pointer[[]string] // the hosts'
+	others     atomic.Pointer[memberReports]
+	asking     sync.Map     // since when each member has owed an answer, by address
+	works      atomic.Value // a dashboard.Service
 }
 
 // startWatching needs the watcher.
@@ -44,11 +44,13 @@ func (o *Origin) startWatching(dir string) {
 	disk.FS, disk.Dir, disk.Check, disk.Log = o.disk, dir, o.tryStore, o.log
 	o.condition.others.Store(new(memberReports))
 	o.condition.dueKeys.Store(new([]string))
-	o.rememberHosts(filepath.Join(dir, racksFile))
+	if !o.witness { // no host calls a witness
+		o.fleet.RememberHosts()
+	}
 	o.tasks.Go(func() { disk.Run(o.ctx) })
 	o.tasks.Go(func() { o.watcher.Run(o.ctx) })
-	o.tasks.Go(func() { o.every(askPeriod, "ask the other origins", o.askOthers) })
-	o.tasks.Go(func() { o.every(askPeriod, "try the log", o.tryLog) })
+	o.tasks.GoEvery(askPeriod, "ask the other origins", o.askOthers)
+	o.tasks.GoEvery(askPeriod, "try the log", o.tryLog)
 }
 
 // tryStore measures the store, lists the images, and reads a piece of the newest.
@@ -57,7 +59,7 @@ func (o *Origin) tryStore() error {
 	images, err := o.store.Images()
 	if err == nil && len(images) > 0 {
 		newest := slices.MaxFunc(images, store.OldestFirst)
-		_, err = o.read(newest.Digest)
+		_, err = o.replica.Read(newest.Digest)
 		if err != nil {
 			if _, gone := o.store.Image(newest.Name); errors.Is(gone, store.ErrRemoved) {
 				return nil
@@ -95,7 +97,7 @@ func (o *Origin) checkFellows(ctx context.Context) error {
 		voteless := o.farm.Status().Voteless
 		if len(voteless) == 0 {
 			break
-		} else if !retry.Sleep(ctx, announcePause) {
+		} else if !retry.Sleep(ctx, votePeriod) {
 			return fmt.Errorf("%s has no vote: see `swarmboot farm`", voteless[0])
 		}
 	}
@@ -107,15 +109,15 @@ func (o *Origin) Images() []catalog.Listing {
 	if o.witness {
 		return nil
 	}
-	return o.census.correct(o.catalog.Listings())
+	return o.correct(o.catalog.Listings())
 }
 
 // Health describes this origin's disk, and who is turned away.
 func (o *Origin) Health() dashboard.Health {
 	free, problem := o.condition.disk.State()
-	h := dashboard.Health{Key: o.peers.ring.Trust(), FreeBytes: free, StoreBytes: o.condition.storeBytes.Load(), Lacking: int(o.condition.lackingSpared.Load())}
-	for _, err := range []error{problem, o.condition.unreadable.Err(), o.condition.wrongKey.Err(), o.estranged(),
-		o.farm.Status().Problem, cmp.Or(o.restoreProblem(), o.catalog.CheckHistory()), o.lostLogProblem(), o.strandedProblem(),
+	h := dashboard.Health{Key: o.peers.ring.Trust(), FreeBytes: free, StoreBytes: o.condition.storeBytes.Load()}
+	for _, err := range []error{problem, o.replica.ReadProblem(), o.condition.wrongKey.Err(), o.estranged(),
+		o.farm.Status().Problem, cmp.Or(o.restoreProblem(), o.catalog.CheckHistory()), o.lostLogProblem(), o.replica.StrandedProblem(),
 		o.peers.ring.Problem(), o.keyBook.problem(), o.farm.alone.outdated.Err()} {
 		if err != nil && !slices.Contains(h.Problems, err.Error()) {
 			h.Problems = append(h.Problems, err.Error())
@@ -130,7 +132,7 @@ func (o *Origin) Health() dashboard.Health {
 		h.Witnesses = append(h.Witnesses, witness)
 	}
 	h.DueKeys = o.dueKeys()
-	o.scrubbed.describe(&h)
+	o.replica.Describe(&h)
 	return h
 }
 
@@ -145,7 +147,7 @@ func (o *Origin) giveView(_ *http.Request, query originapi.WatchQuery) (dashboar
 func (o *Origin) Ready() error {
 	_, problem := o.condition.disk.State()
 	problem = errors.Join(problem, o.tryRead(touchesNothing))
-	if err := o.condition.wrongKey.Err(); err != nil && o.visits.count() == 0 {
+	if err := o.condition.wrongKey.Err(); err != nil && o.fleet.CheckIns() == 0 {
 		return errors.Join(problem, err)
 	}
 	return problem

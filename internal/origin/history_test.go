@@ -148,7 +148,7 @@ func TestAnOriginWithNoMajorityGivesNamesUnconfirmedAndNoTag(t *testing.T) {
 		if must.Pass(t, err); !image.Unsure {
 			t.Error("the name is given as confirmed")
 		}
-		must.Get(alone.read(image.Digest))
+		must.Get(alone.replica.Read(image.Digest))
 		for _, word := range []string{"latest", "unheard-of"} {
 			_, err := r.client(keys.Node, alone).Resolve(ctx, catalog.Ref{Name: word})
 			wantRetry(t, err)

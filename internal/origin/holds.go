@@ -14,6 +14,7 @@ import (
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/serve"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 )
@@ -58,7 +59,7 @@ func (o *Origin) hold(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	end, err := o.holds.take(callerOf(r.Context()), record, o.isRemoved)
+	end, err := o.holds.take(serve.CallerOf(r.Context()), record, o.isRemoved)
 	if err != nil {
 		return err
 	}
@@ -67,8 +68,8 @@ func (o *Origin) hold(w http.ResponseWriter, r *http.Request) error {
 		end(true)
 		return err
 	}
-	line, _ := json.Marshal(record) // its times came from JSON
-	_ = send(w, line, []byte("\n")) // the request then breaks off too
+	line, _ := json.Marshal(record)       // its times came from JSON
+	_ = serve.Send(w, line, []byte("\n")) // the request then breaks off too
 	end(errors.Is(messages.Next(&asked), io.EOF))
 	return nil
 }
@@ -93,7 +94,7 @@ func (o *Origin) isRemoved(name string) bool {
 }
 
 // take counts a request until end, which hears whether its client has said that it is done.
-func (h *holds) take(by caller, image store.Record, isRemoved func(name string) bool) (end func(done bool), _ error) {
+func (h *holds) take(by serve.Caller, image store.Record, isRemoved func(name string) bool) (end func(done bool), _ error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	who := holder{by.String(), image.Name}
@@ -105,7 +106,7 @@ func (h *holds) take(by caller, image store.Record, isRemoved func(name string) 
 		h.all[who] = &hold{digest: image.Digest, dataOnly: by.Role != keys.Publisher && h.countNamed(who.key) >= maxNamedHolds}
 	}
 	held := h.all[who]
-	held.open, held.from = held.open+1, by.addr
+	held.open, held.from = held.open+1, by.Addr
 	return func(done bool) {
 		h.mu.Lock()
 		defer h.mu.Unlock()

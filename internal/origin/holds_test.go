@@ -11,6 +11,7 @@ import (
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/origin/originclient"
+	"swarmboot/internal/origin/serve"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/upload"
 	"swarmboot/test/must"
@@ -80,7 +81,7 @@ func TestRetentionSparesTheBaseOfARunningPublish(t *testing.T) {
 
 func TestHoldsLapseAndAReadersKeyCannotFillTheStore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		h, reader := holds{all: map[holder]*hold{}}, caller{Holder: keys.Holder{Role: keys.Reader}}
+		h, reader := holds{all: map[holder]*hold{}}, serve.Caller{Holder: keys.Holder{Role: keys.Reader}}
 		take := func(name string) (func(bool), error) {
 			return h.take(reader, store.Record{Name: name}, func(string) bool { return true })
 		}
@@ -106,7 +107,7 @@ func TestHoldsLapseAndAReadersKeyCannotFillTheStore(t *testing.T) {
 func TestAReadersKeyKeepsOnlySoManyNamesFromRetention(t *testing.T) {
 	h := holds{all: map[holder]*hold{}}
 	for i := range 2 * maxNamedHolds {
-		must.Get(h.take(caller{Holder: keys.Holder{Role: keys.Reader}}, store.Record{Name: fmt.Sprint(i)}, func(string) bool { return false }))
+		must.Get(h.take(serve.Caller{Holder: keys.Holder{Role: keys.Reader}}, store.Record{Name: fmt.Sprint(i)}, func(string) bool { return false }))
 	}
 	if named := slices.DeleteFunc(h.readers(), func(r originapi.Reader) bool { return r.DataOnly }); len(named) != maxNamedHolds {
 		t.Errorf("it keeps %d names", len(named))

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/serve"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -15,7 +16,7 @@ const hangPeriod = 500 * time.Millisecond
 
 // unlessHung makes an origin whose disk hangs look down to the commands that can do without it.
 // Other commands wait, since the disk may only be slow.
-func (o *Origin) unlessHung(h handler) handler {
+func (o *Origin) unlessHung(h serve.Handler) serve.Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		if !r.URL.Query().Has(originapi.Optional) {
 			return h(w, r)

@@ -133,7 +133,7 @@ func TestACancelledForgetThatArrivesLateSparesAHostThatHasReturned(t *testing.T)
 	only, h := r.origins[0], r.joined(0)
 	id := h.identity.State().ID
 	h.leave()
-	eventually(t, "the host is down", func() bool { return only.visits.count() == 0 })
+	eventually(t, "the host is down", func() bool { return only.fleet.CheckIns() == 0 })
 	withEachWriteLate(t, only, func(ctx context.Context, via *site) error {
 		_, err := r.client(keys.Publisher, via).Forget(ctx, id, false)
 		return err

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,8 +19,10 @@ import (
 	"swarmboot/internal/image/publish"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/ingest"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/origin/originclient"
+	"swarmboot/internal/origin/serve"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs/crashfs"
@@ -61,9 +64,8 @@ func TestGCBesideAPublishFreesOnlyWhatThatDoesNotReuse(t *testing.T) {
 func TestContributorsHoldUpNoRelease(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		r := newRig(t, 1)
-		contributor := context.WithValue(t.Context(), callerKey{}, caller{Holder: keys.Holder{Role: keys.Contributor}})
-		for i := range maxLeases {
-			r.origins[0].holdLeaseAs(contributor, fmt.Sprint(i))
+		for i := range ingest.MaxLeases {
+			r.origins[0].holdLeaseAs(t.Context(), keys.Contributor, fmt.Sprint(i))
 		}
 		r.origins[0].holdLease(t.Context())
 	})
@@ -74,9 +76,9 @@ func bootableAndUnread(t *testing.T) (*site, store.Record) {
 	r := newRig(t, 2)
 	s, record := r.origins[1], r.publish("first", tinyImage)
 	record.Name = "second"
-	must.Get(s.ready(s.holdLease(t.Context()), originapi.Ready{Record: record, Extent: originapi.Whole}))
+	must.Get(s.uploads.Ready(s.holdLease(t.Context()), originapi.Ready{Record: record, Extent: originapi.Whole}))
 	record = s.order(catalog.Command{Bind: &catalog.Binding{Record: record, Rereaders: 2}}).Image
-	must.Pass(t, s.shelve(record))
+	must.Pass(t, s.replica.Shelve(record))
 	return s, record
 }
 
@@ -88,9 +90,8 @@ func TestARestartDoesNotMakeAnUnreadImageCount(t *testing.T) {
 	s.order(catalog.Command{Bind: &catalog.Binding{Record: record}})
 	disk := s.backup()
 	mend()
-	o := &Origin{disk: disk, dir: "/store", catalog: catalog.New(time.Now)}
-	o.recallUnread()
-	if !o.census.isUnread(record.Name) {
+	restarted := ingest.New(ingest.Config{FS: disk, Dir: "/store", Catalog: catalog.New(time.Now)})
+	if !restarted.IsUnread(record.Name) {
 		t.Error("after a power cut, it would count as holding an image that it has not read")
 	}
 }
@@ -106,7 +107,7 @@ func TestAnOriginThatWasDroppedBetweenTheStagesReadsBeforeItCounts(t *testing.T)
 		return false
 	})
 	s.order(catalog.Command{Bind: &catalog.Binding{Record: record}})
-	eventually(t, "the origin holds the image", func() bool { return s.census.correct(s.catalog.Listings())[1].Held })
+	eventually(t, "the origin holds the image", func() bool { return s.correct(s.catalog.Listings())[1].Held })
 	if !read.Load() {
 		t.Error("it counts as holding an image that it has not read")
 	}
@@ -129,21 +130,18 @@ func TestNoNameIsBoundToPiecesThatGCHasFreed(t *testing.T) {
 }
 
 // holdLease keeps a lease open until ctx ends, and returns a publisher's request that names it.
-func (s *site) holdLease(ctx context.Context) *http.Request { return s.holdLeaseAs(ctx, "a") }
+func (s *site) holdLease(ctx context.Context) *http.Request {
+	return s.holdLeaseAs(ctx, keys.Publisher, "a")
+}
 
-func (s *site) holdLeaseAs(ctx context.Context, id string) *http.Request {
+func (s *site) holdLeaseAs(ctx context.Context, role keys.Role, id string) *http.Request {
 	t := s.rig.t
 	var leasing sync.WaitGroup
 	t.Cleanup(leasing.Wait)
-	if ctx.Value(callerKey{}) == nil {
-		ctx = context.WithValue(ctx, callerKey{}, caller{Holder: keys.Holder{Role: keys.Publisher}})
-	}
+	ctx = serve.WithCaller(ctx, serve.Caller{Holder: keys.Holder{Role: role}})
 	request := httptest.NewRequestWithContext(ctx, http.MethodPost, originapi.PathLease+"?lease="+id, nil)
-	leasing.Go(func() { _ = s.lease(patientWriter{httptest.NewRecorder()}, request) })
-	eventually(t, "the lease is open", func() bool {
-		lease, _ := s.leases.of(request)
-		return lease != nil
-	})
+	leasing.Go(func() { _ = s.uploads.Lease(patientWriter{httptest.NewRecorder()}, request) })
+	eventually(t, "the lease is open", func() bool { return slices.Contains(s.uploads.Leases(), id) })
 	return request
 }
 
@@ -168,7 +166,7 @@ func TestGCKeepsWhatAProvedCommitHasOfItsParent(t *testing.T) {
 		s, record := r.origins[0], r.publish("parent", randomImage(1, 1<<20))
 		must.Pass(t, r.remove("parent"))
 		record.Name, record.Commit = "debug", true
-		must.Get(s.ready(s.holdLease(t.Context()), originapi.Ready{Record: record, Extent: originapi.Sound}))
+		must.Get(s.uploads.Ready(s.holdLease(t.Context()), originapi.Ready{Record: record, Extent: originapi.Sound}))
 		if must.Get(s.store.Collect(t.Context(), store.Plan{Free: []string{"parent"}})); !s.hasData(record) {
 			t.Error("gc freed it")
 		}
@@ -178,9 +176,11 @@ func TestGCKeepsWhatAProvedCommitHasOfItsParent(t *testing.T) {
 func TestAnUploadTakesOnePlaceUnderAllOfAnOriginsAddresses(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		s := newRig(t, 1).origins[0]
-		must.Pass(t, s.leases.places.Acquire(t.Context(), maxLeases-1))
-		s.holdLeaseAs(t.Context(), "a@first:1")
-		s.holdLeaseAs(t.Context(), "a@second:1")
+		for i := range ingest.MaxLeases - 1 {
+			s.holdLeaseAs(t.Context(), keys.Publisher, fmt.Sprint(i))
+		}
+		s.holdLeaseAs(t.Context(), keys.Publisher, "a@first:1")
+		s.holdLeaseAs(t.Context(), keys.Publisher, "a@second:1")
 	})
 }
 
@@ -190,7 +190,7 @@ func TestNoNameIsBoundOnPacksWhoseFolderIsUnsynced(t *testing.T) {
 		s, record := r.origins[0], r.publish("first", tinyImage)
 		s.failOn(func(op crashfs.Op) bool { return op.Kind == crashfs.SyncDir && strings.HasSuffix(op.Path, "packs") })
 		record.Name = "second"
-		if _, err := s.ready(s.holdLease(t.Context()), originapi.Ready{Record: record, Extent: originapi.Whole}); err == nil {
+		if _, err := s.uploads.Ready(s.holdLease(t.Context()), originapi.Ready{Record: record, Extent: originapi.Whole}); err == nil {
 			t.Error("the origin vouches for packs whose names it has not synced")
 		}
 	})
@@ -209,7 +209,7 @@ func TestGCKeepsAnImageWhoseNameIsBeingBound(t *testing.T) {
 		ctx, killPublisher := context.WithCancel(t.Context())
 		defer killPublisher()
 		request := s.holdLease(ctx)
-		must.Get(s.ready(request, originapi.Ready{Record: record, Extent: originapi.Sound}))
+		must.Get(s.uploads.Ready(request, originapi.Ready{Record: record, Extent: originapi.Sound}))
 		save := s.hangOn(s.savesChange("new"))
 		var binding errgroup.Group
 		binding.Go(func() error {
@@ -218,7 +218,7 @@ func TestGCKeepsAnImageWhoseNameIsBeingBound(t *testing.T) {
 		})
 		eventually(t, "the entry is proposed", func() bool { return s.isPending("new") })
 		killPublisher()
-		eventually(t, "its lease ends", func() bool { _, err := s.leases.of(request); return err != nil })
+		eventually(t, "its lease ends", func() bool { return !slices.Contains(s.uploads.Leases(), originapi.LeaseOf(request)) })
 		plan := s.catalog.Plan(nil, []string{"old"})
 		if _, err := s.store.Collect(t.Context(), plan); !errors.Is(err, store.ErrPublishing) {
 			t.Errorf("gc gave %v", err)

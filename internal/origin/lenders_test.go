@@ -5,14 +5,13 @@ import (
 	"context"
 	"sync"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/publish"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/ingest"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
@@ -22,7 +21,7 @@ import (
 )
 
 // earlyImage has more pieces than an origin pulls at once.
-var earlyImage = randomImage(2, 2*maxPulls*piece.MaxPlain/4)
+var earlyImage = randomImage(2, 2*ingest.MaxPulls*piece.MaxPlain/4)
 
 // publishEarly is publishInStages for earlyImage.
 func (r *rig) publishEarly(least int, between func(record store.Record, kill func())) error {
@@ -53,14 +52,14 @@ func TestOriginsPullEveryPieceFromAnEarlyPublisher(t *testing.T) {
 						func(piece.Ref, int64, int64) error { return nil }, func(e index.Entry) error {
 							for _, urgency := range []piece.Urgency{piece.Demand, piece.Soon, piece.Bulk, piece.Idle} {
 								pulling.Go(func() {
-									if got := piece.Sum(s.pull(t.Context(), e.Ref.Name, urgency)) == e.Ref.Name; got == (urgency == piece.Idle) {
+									if got := piece.Sum(s.uploads.Pull(t.Context(), e.Ref.Name, urgency)) == e.Ref.Name; got == (urgency == piece.Idle) {
 										t.Errorf("a pull at urgency %v: %v", urgency, got)
 									}
 								})
 							}
 							return nil
 						}))
-					if s.pull(t.Context(), piece.Name{1}, piece.Demand) != nil {
+					if s.uploads.Pull(t.Context(), piece.Name{1}, piece.Demand) != nil {
 						t.Error("a piece of no image was lent")
 					}
 				}
@@ -117,12 +116,12 @@ func TestALenderThatHangsOrLiesSpoilsNoPull(t *testing.T) {
 			go func() { _ = serve() }() // it ends with the test
 		}
 		lend("liar", func() []byte { return []byte("other bytes") })
-		if got := s.pull(t.Context(), piece.Sum(stored), piece.Demand); got != nil {
+		if got := s.uploads.Pull(t.Context(), piece.Sum(stored), piece.Demand); got != nil {
 			t.Errorf("the origin passes on %q", got)
 		}
 		lend("hung", func() []byte { <-t.Context().Done(); return nil })
 		lend("honest", func() []byte { return stored })
-		if !bytes.Equal(s.pull(t.Context(), piece.Sum(stored), piece.Demand), stored) {
+		if !bytes.Equal(s.uploads.Pull(t.Context(), piece.Sum(stored), piece.Demand), stored) {
 			t.Error("the honest lender's piece does not arrive")
 		}
 		lease := r.client(keys.Publisher).Upload(s.addr, "none")
@@ -166,7 +165,7 @@ func (p *pulledFirst) Finish(ctx context.Context, record store.Record) (store.Re
 		must.Pass(t, add())
 	}
 	for i, name := range p.names[len(p.names)-pulledPieces:] {
-		if piece.Sum(origins[i%len(origins)].pull(ctx, name, piece.Demand)) != name {
+		if piece.Sum(origins[i%len(origins)].uploads.Pull(ctx, name, piece.Demand)) != name {
 			t.Errorf("piece %s was not lent", name)
 		}
 	}
@@ -193,40 +192,6 @@ func TestAPulledPieceIsNotSentAgain(t *testing.T) {
 					t.Errorf("with least %d, %s lacks pieces after a power cut", least, s.addr)
 				}
 			}
-		}
-	})
-}
-
-func TestAPromotedPullPassesPrefetch(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		o, held, l := new(Origin), new(lease), &lender{demand: make(chan pull), prefetch: make(chan pull)}
-		held.lender.Store(l)
-		o.leases.open.Store("early", held)
-		for number := range byte(3) {
-			go o.pull(t.Context(), piece.Name{1 + number}, piece.Soon)
-			synctest.Wait()
-		}
-		o.promotePulls(piece.Name{3})
-		o.promotePulls(piece.Name{3})
-		synctest.Wait()
-		for _, want := range []piece.Name{{3}, {1}, {2}, {}} {
-			if p, _ := l.next(false); p.name != want {
-				t.Errorf("the publisher is asked for %s, and not for %s", p.name, want)
-			}
-		}
-	})
-}
-
-func TestDemandCannotStarveAPull(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		l := &lender{demand: make(chan pull), prefetch: make(chan pull)}
-		go l.pull(t.Context(), piece.Name{1}, piece.Soon)
-		select {
-		case <-l.demand:
-		case <-time.After(2 * promoteAfter):
-			t.Error("the pull still waits behind all demand")
 		}
 	})
 }

@@ -12,7 +12,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +20,7 @@ import (
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/origin/raftlog"
+	"swarmboot/internal/origin/serve"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs"
@@ -46,15 +46,11 @@ type membership struct {
 	folder     catalog.FarmID // the farm that the store was in when it was opened, if it says
 	olderPeers []string       // the origins that its catalogue from before the log names
 
-	reporting         *semaphore.Weighted             // held from reading the catalogue's News until they are logged
-	shown             atomic.Pointer[catalog.Receipt] // a host's or its own, of a change that this member lacked
-	lostLog           atomic.Pointer[lostLog]
-	lostRemovals      sync.Map    // the names that are removed in the logs which it has set aside, or no longer has
-	hasLostTombstones atomic.Bool // some of those may still be in the store
-	doubting          sync.Mutex  // held while that or its file changes
-	doubtIsSaved      bool
-	alone             loneAnswers
-	freeingUntil      atomic.Pointer[time.Time]
+	reporting    *semaphore.Weighted             // held from reading the catalogue's News until they are logged
+	shown        atomic.Pointer[catalog.Receipt] // a host's or its own, of a change that this member lacked
+	lostLog      atomic.Pointer[lostLog]
+	alone        loneAnswers
+	freeingUntil atomic.Pointer[time.Time]
 }
 
 // join opens the catalogue and the log. Until there is a log, the catalogue is what the store alone would found.
@@ -72,7 +68,6 @@ func (o *Origin) join(config Config) error {
 	if err != nil {
 		return err
 	}
-	o.catalog = catalog.New(o.uptime.now)
 	if err := o.catalog.Restore(alone); err != nil {
 		return err
 	}
@@ -83,7 +78,7 @@ func (o *Origin) join(config Config) error {
 	defer close(opened)
 	save := func(write func() error) error {
 		<-opened
-		if err := o.markLostTombstones(); err != nil {
+		if err := o.shelf.MarkLostTombstones(); err != nil {
 			return err
 		}
 		return o.withRoom(write)
@@ -103,7 +98,7 @@ func (o *Origin) join(config Config) error {
 	}
 	status := o.farm.Status()
 	o.farm.run = status.Run
-	o.recallLostRemovals(seed.Removed, status.StartedBlank && catalog.Marked(o.disk, config.Store))
+	o.shelf.RecallLostRemovals(seed.Removed, status.StartedBlank && catalog.Marked(o.disk, config.Store))
 	return nil
 }
 
@@ -136,7 +131,7 @@ func (o *Origin) withRoom(write func() error) error {
 
 func (o *Origin) serveRaft(w http.ResponseWriter, r *http.Request) error {
 	var message []byte
-	err := readRequest(w, r, func(body io.Reader) (err error) {
+	err := serve.Read(w, r, func(body io.Reader) (err error) {
 		message, err = io.ReadAll(body)
 		return err
 	})
@@ -178,7 +173,7 @@ func (o *Origin) propose(ctx context.Context, command catalog.Command) (outcome 
 		err = json.Unmarshal(result, &outcome)
 	}
 	if outcome.Begun != "" || len(outcome.Retired.Removed) > 0 && o.isAlone() { // The mark and the tombstones are what is left if every log is lost.
-		_ = o.bury() // the timer logs any failure
+		_ = o.shelf.Bury() // the timer logs any failure
 	}
 	return outcome, o.explain(err)
 }
@@ -229,7 +224,7 @@ func (o *Origin) report(ctx context.Context) error {
 	}
 	if o.isReliedOn() {
 		commands = append(commands, catalog.Command{Begin: true})
-		defer o.showVisitors()
+		defer o.fleet.ShowReceipts()
 	}
 	if shown := o.farm.shown.Load(); shown != nil && o.catalog.Lacks(*shown) && o.confirm(ctx) == nil {
 		if o.catalog.LacksUnawares(*shown) {

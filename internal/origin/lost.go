@@ -22,7 +22,7 @@ func (o *Origin) reviewLostLog(dir string) {
 		o.log.Warn("cannot read a log that was set aside", "err", err)
 		return
 	}
-	o.noteLostRemovals(without(lost.Removed(), o.catalog.Removed()))
+	o.shelf.NoteLostLog(lost)
 	changes := lost.Beyond(o.catalog)
 	o.log.Warn("this origin has set a log aside, whose changes the farm lacks: repeat those that you want, and delete the folder",
 		"folder", dir, "changes", changes)

@@ -73,7 +73,7 @@ func TestADiskFromBeforeARestoreRemovesNoLaterImage(t *testing.T) {
 		r.publish("rc", numbered(3))
 		s.startOn(before[1])
 		r.settle()
-		must.Pass(t, s.reconcile())
+		must.Pass(t, s.shelf.Reconcile())
 		r.wantTag("rc", "rc")
 		r.awaitCopies("rc")
 	})
@@ -122,7 +122,7 @@ func TestAMemberThatIsKilledAsItGivesUpItsLogRemovesNothing(t *testing.T) {
 	})
 	s.stop()
 	r.start()
-	must.Pass(t, s.reconcile())
+	must.Pass(t, s.shelf.Reconcile())
 	r.wantTag("rc", "rc")
 	r.awaitCopies("rc")
 }

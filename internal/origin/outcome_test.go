@@ -200,7 +200,7 @@ func TestATagIsAttachedWhileItsPublishEnds(t *testing.T) {
 			image, err := h.Resolve(t.Context(), catalog.Ref{Name: word})
 			must.Pass(t, err)
 			for _, s := range r.origins {
-				must.Get(s.read(image.Digest))
+				must.Get(s.replica.Read(image.Digest))
 			}
 			return image.Name
 		}

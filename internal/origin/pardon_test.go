@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/fleet"
+	"swarmboot/internal/origin/serve"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/test/must"
 )
@@ -16,7 +18,7 @@ import (
 func TestAPardonWaitsForTheHostsRevocations(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		s := newRig(t, 2).origins[0]
-		ctx := context.WithValue(t.Context(), callerKey{}, caller{Holder: keys.Holder{Role: keys.Publisher}})
+		ctx := serve.WithCaller(t.Context(), serve.Caller{Holder: keys.Holder{Role: keys.Publisher}})
 		pardon := func(ctx context.Context, id string) error {
 			_, err := s.change(new(http.Request).WithContext(ctx), catalog.Command{ID: id, Pardon: true})
 			return err
@@ -27,7 +29,7 @@ func TestAPardonWaitsForTheHostsRevocations(t *testing.T) {
 			t.Errorf("a caller that has been cut off has accepted the loss: %v", err)
 		}
 		eventually(t, "the loss is accepted", func() bool { return pardon(ctx, "second") == nil })
-		if waited := time.Since(s.started); waited < returnTime {
+		if waited := time.Since(s.started); waited < fleet.ReturnTime {
 			t.Errorf("it accepted a loss %v after its start", waited)
 		}
 	})

@@ -11,8 +11,10 @@ import (
 
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/fleet"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/origin/raftlog"
+	"swarmboot/internal/origin/serve"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 )
@@ -28,17 +30,17 @@ const (
 
 func (o *Origin) resolve(r *http.Request, q originapi.Query) (answer originapi.Answer, err error) {
 	if err := store.CheckName(q.Name); err != nil {
-		return answer, refused("%w", err)
+		return answer, serve.Refused("%w", err)
 	}
 	question := originapi.Confirmation{Name: q.Name}
-	if q.By != nil && callerOf(r.Context()).Role == keys.Node {
-		if err := checkCaller(*q.By); err != nil {
+	if q.By != nil && serve.CallerOf(r.Context()).Role == keys.Node {
+		if err := fleet.CheckCaller(*q.By); err != nil {
 			return answer, err
 		}
 		// The host is noted first, so a sweep that this lookup has missed does not miss the host.
-		if err := o.checkFarm(*q.By); err != nil {
+		if err := o.fleet.CheckFarm(*q.By); err != nil {
 			return answer, retry.Later(err) // its check-in may move it
-		} else if err := o.arrive(*q.By); err != nil {
+		} else if err := o.fleet.Arrive(*q.By); err != nil {
 			return answer, retry.Later(err) // its check-in renews the ID
 		}
 		defer func() { o.catalog.Leave(q.By.ID, answer.Record.Seq) }()
@@ -56,14 +58,14 @@ func (o *Origin) resolve(r *http.Request, q originapi.Query) (answer originapi.A
 	answer.AlwaysAlone, answer.Run = o.farm.AlwaysAlone(), o.farm.run
 	answer.Plan, err = o.library.Plan(r.Context(), answer.Record)
 	if err != nil && r.Context().Err() == nil { // a plan only saves time
-		o.diskTrouble.Do(func() { o.log.Warn("no fresh prefetch plan", "image", q.Name, "err", err) })
+		o.tasks.Sometimes(func() { o.log.Warn("no fresh prefetch plan", "image", q.Name, "err", err) })
 	}
 	return answer, nil
 }
 
 // offers reports whether the store has an image whole. A tag can move in the entry that binds its image, before the record is written.
 func (o *Origin) offers(record store.Record) bool {
-	return o.leases.haveReadied(record.Digest) || o.catalog.HoldsDigest(record.Name, record.Digest)
+	return o.uploads.Readied(record.Digest) || o.catalog.HoldsDigest(record.Name, record.Digest)
 }
 
 // lookUpAnyhow answers from the confirmed catalogue, or else by another member's, or else gives a name unconfirmed.
@@ -76,7 +78,7 @@ func (o *Origin) lookUpAnyhow(ctx context.Context, q originapi.Confirmation) (or
 			return originapi.Answer{}, err
 		}
 	case errors.Is(err, store.ErrNotFound):
-		if proposal, unlogged := o.notice(ctx, q.Name); unlogged {
+		if proposal, unlogged := o.shelf.Notice(ctx, q.Name); unlogged {
 			return originapi.Answer{Record: proposal, Unconfirmed: true}, nil
 		}
 	case record.Name != q.Name:
@@ -214,7 +216,7 @@ func (o *Origin) passOn(ctx context.Context, q originapi.Confirmation) (originap
 
 // lookUp answers a publish, which has just met the farm.
 func (o *Origin) lookUp(r *http.Request, word string) (store.Record, error) {
-	o.notice(r.Context(), word)
+	o.shelf.Notice(r.Context(), word)
 	if _, err := o.lookUpConfirmed(r.Context(), originapi.Confirmation{Name: word}, majorityTimeout); retry.Worthwhile(err) {
 		return store.Record{}, err
 	}

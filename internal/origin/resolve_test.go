@@ -97,7 +97,7 @@ func TestSilentOriginHoldsUpNeitherResolveNorHandIn(t *testing.T) {
 		if err != nil || image.Plan == (piece.Ref{}) {
 			return false
 		}
-		_, err = r.origins[1].read(image.Plan.Name)
+		_, err = r.origins[1].replica.Read(image.Plan.Name)
 		must.Pass(t, err)
 		return true
 	})

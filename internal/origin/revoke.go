@@ -15,6 +15,7 @@ import (
 	"swarmboot/internal/origin/offline"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/origin/originclient"
+	"swarmboot/internal/origin/serve"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/statefile"
@@ -178,7 +179,7 @@ func (o *Origin) spreadRevocations() {
 func (o *Origin) exchangeRevocations(r *http.Request, offer originapi.RevocationOffer) ([]keys.Revocation, error) {
 	ring := o.peers.ring
 	for _, v := range ring.LearnQuietly(offer.Revocations) {
-		o.audit(r.Context(), "a key is revoked", "label", v.Name, "farm", v.FarmID())
+		serve.Audit(r.Context(), o.log, "a key is revoked", "label", v.Name, "farm", v.FarmID())
 		o.spreadRevocations()
 	}
 	if offer.Sum == ring.RevocationSum() {

@@ -393,17 +393,15 @@ func (r *rig) publishAndLetGo(name string, image []byte, tags ...string) (store.
 	record, u, err := uploadTagged(r.t.Context(), r.client(keys.Publisher), 0, name, image, tags...)
 	must.Pass(r.t, err)
 	eventually(r.t, "the publish's leases end", func() bool {
-		return !slices.ContainsFunc(r.openLeases(), func(l *lease) bool { return !slices.Contains(others, l) })
+		return !slices.ContainsFunc(r.openLeases(), func(id string) bool { return !slices.Contains(others, id) })
 	})
 	return record, u
 }
 
-func (r *rig) openLeases() (all []*lease) {
+func (r *rig) openLeases() (all []string) {
 	for _, s := range r.origins {
 		if s.Origin != nil {
-			for _, open := range s.leases.open.Range {
-				all = append(all, open.(*lease))
-			}
+			all = append(all, s.uploads.Leases()...)
 		}
 	}
 	return all

@@ -2,98 +2,81 @@ package origin
 
 import (
 	"cmp"
-	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
-	"io"
 	"net/http"
-	"os"
 	"slices"
-	"time"
 
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/serve"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 )
-
-// handler serves one path. Its error becomes the reply, unless it has begun one.
-type handler func(http.ResponseWriter, *http.Request) error
 
 func (o *Origin) routes() http.Handler {
 	everyone := []keys.Role{keys.Node, keys.Origin, keys.Publisher, keys.Contributor, keys.Reader}
 	adders := []keys.Role{keys.Publisher, keys.Contributor}
 	mux := http.NewServeMux()
-	member := func(path string, h handler, roles ...keys.Role) { mux.Handle("POST "+path, o.guard(h, roles)) }
-	route := func(path string, h handler, roles ...keys.Role) { member(path, o.asOrigin(o.unlessHung(h)), roles...) }
+	member := func(path string, h serve.Handler, roles ...keys.Role) { mux.Handle("POST "+path, o.guard(h, roles)) }
+	route := func(path string, h serve.Handler, roles ...keys.Role) {
+		member(path, o.asOrigin(o.unlessHung(h)), roles...)
+	}
 	member(originapi.PathRaft, o.serveRaft, keys.Origin)
-	member(originapi.PathConfirm, answer(o.confirmForPeer), keys.Origin)
-	member(originapi.PathIdentify, o.unlessHung(answer(o.identify)), everyone...)
-	member(originapi.PathWatch, answer(o.giveView), everyone...)
-	member(originapi.PathRevocations, answer(o.exchangeRevocations), everyone...)
-	member(originapi.PathMoment, answer(o.giveMoment), everyone...)
-	member(originapi.PathKeyUse, answer(o.describeKeyUse), everyone...)
-	route(originapi.PathCheckIn, o.checkIn, keys.Node)
-	route(originapi.PathResolve, answer(o.resolve), everyone...)
+	member(originapi.PathConfirm, serve.Answer(o.confirmForPeer), keys.Origin)
+	member(originapi.PathIdentify, o.unlessHung(serve.Answer(o.identify)), everyone...)
+	member(originapi.PathWatch, serve.Answer(o.giveView), everyone...)
+	member(originapi.PathRevocations, serve.Answer(o.exchangeRevocations), everyone...)
+	member(originapi.PathMoment, serve.Answer(o.giveMoment), everyone...)
+	member(originapi.PathKeyUse, serve.Answer(o.describeKeyUse), everyone...)
+	route(originapi.PathCheckIn, o.fleet.CheckIn, keys.Node)
+	route(originapi.PathResolve, serve.Answer(o.resolve), everyone...)
 	route(originapi.PathAwait, o.await, everyone...)
 	route(originapi.PathHold, o.hold, everyone...)
-	route(originapi.PathGone, answer(o.gone), keys.Node)
-	route(originapi.PathHandIn, answer(o.handIn), keys.Node, keys.Origin, keys.Publisher)
-	route(originapi.PathLearn, answer(o.learn), keys.Node)
-	route(originapi.PathList, answer(o.list), everyone...)
-	route(originapi.PathUsage, answer(o.usage), everyone...)
-	route(originapi.PathProveStore, o.proveStore, everyone...)
-	route(originapi.PathStock, answer(o.giveStock), keys.Origin)
-	route(originapi.PathPieces, o.givePieces, keys.Origin, keys.Publisher, keys.Contributor)
-	route(originapi.PathBoots, answer(o.listBoots), keys.Origin)
-	route(originapi.PathBoot, answer(o.giveBoot), keys.Origin)
-	route(originapi.PathMeet, answer(o.meet), adders...)
-	route(originapi.PathLookUp, answer(o.lookUp), adders...)
-	route(originapi.PathLease, o.lease, adders...)
-	route(originapi.PathFind, o.findContents, adders...)
-	route(originapi.PathFindUnread, o.findContents, adders...)
-	route(originapi.PathReadAhead, answer(o.readAhead), adders...)
-	route(originapi.PathOffer, answer(o.offer), adders...)
-	route(originapi.PathUpload, o.upload, keys.Publisher, keys.Contributor, keys.Origin)
-	route(originapi.PathRelay, o.relay, adders...)
-	route(originapi.PathLend, o.borrow, keys.Publisher)
-	route(originapi.PathGather, answer(o.gatherLent), keys.Publisher)
-	route(originapi.PathReady, answer(o.ready), adders...)
-	route(originapi.PathChange, answer(o.change), adders...)
-	route(originapi.PathShelve, answer(o.offerImage), adders...)
-	route(originapi.PathRoll, answer(o.giveRoll), keys.Publisher)
-	route(originapi.PathTry, answer(o.try), keys.Publisher)
-	route(originapi.PathCollect, answer(o.collect), keys.Publisher)
-	route(originapi.PathHosts, answer(o.listHosts), everyone...)
-	route(originapi.PathNamed, answer(o.named), keys.Publisher)
-	route(originapi.PathDrain, answer(o.drain), keys.Publisher)
-	route(originapi.PathLeave, answer(o.letLeave), keys.Node)
-	route(originapi.PathWho, answer(o.who), keys.Publisher)
-	route(originapi.PathMayForget, answer(o.mayForget), keys.Publisher)
-	route(originapi.PathForget, answer(o.forget), keys.Publisher)
-	route(originapi.PathWarm, answer(o.warm), keys.Publisher, keys.Origin)
+	route(originapi.PathGone, serve.Answer(o.replica.Gone), keys.Node)
+	route(originapi.PathHandIn, serve.Answer(o.replica.HandIn), keys.Node, keys.Origin, keys.Publisher)
+	route(originapi.PathLearn, serve.Answer(o.learn), keys.Node)
+	route(originapi.PathList, serve.Answer(o.list), everyone...)
+	route(originapi.PathUsage, serve.Answer(o.replica.Usage), everyone...)
+	route(originapi.PathProveStore, o.replica.ProveStore, everyone...)
+	route(originapi.PathStock, serve.Answer(o.giveStock), keys.Origin)
+	route(originapi.PathPieces, o.replica.GivePieces, keys.Origin, keys.Publisher, keys.Contributor)
+	route(originapi.PathBoots, serve.Answer(o.replica.ListBoots), keys.Origin)
+	route(originapi.PathBoot, serve.Answer(o.replica.GiveBoot), keys.Origin)
+	route(originapi.PathMeet, serve.Answer(o.meet), adders...)
+	route(originapi.PathLookUp, serve.Answer(o.lookUp), adders...)
+	route(originapi.PathLease, o.uploads.Lease, adders...)
+	route(originapi.PathFind, o.uploads.FindContents, adders...)
+	route(originapi.PathFindUnread, o.uploads.FindContents, adders...)
+	route(originapi.PathReadAhead, serve.Answer(o.uploads.ReadAhead), adders...)
+	route(originapi.PathOffer, serve.Answer(o.uploads.Offer), adders...)
+	route(originapi.PathUpload, o.uploads.Upload, keys.Publisher, keys.Contributor, keys.Origin)
+	route(originapi.PathRelay, o.uploads.Relay, adders...)
+	route(originapi.PathLend, o.uploads.Borrow, keys.Publisher)
+	route(originapi.PathGather, serve.Answer(o.uploads.GatherLent), keys.Publisher)
+	route(originapi.PathReady, serve.Answer(o.uploads.Ready), adders...)
+	route(originapi.PathChange, serve.Answer(o.change), adders...)
+	route(originapi.PathShelve, serve.Answer(o.uploads.OfferImage), adders...)
+	route(originapi.PathRoll, serve.Answer(o.giveRoll), keys.Publisher)
+	route(originapi.PathTry, serve.Answer(o.try), keys.Publisher)
+	route(originapi.PathCollect, serve.Answer(o.collect), keys.Publisher)
+	route(originapi.PathHosts, serve.Answer(o.fleet.ListHosts), everyone...)
+	route(originapi.PathNamed, serve.Answer(o.fleet.Named), keys.Publisher)
+	route(originapi.PathDrain, serve.Answer(o.fleet.Drain), keys.Publisher)
+	route(originapi.PathLeave, serve.Answer(o.fleet.LetLeave), keys.Node)
+	route(originapi.PathWho, serve.Answer(o.who), keys.Publisher)
+	route(originapi.PathMayForget, serve.Answer(o.mayForget), keys.Publisher)
+	route(originapi.PathForget, serve.Answer(o.forget), keys.Publisher)
+	route(originapi.PathWarm, serve.Answer(o.uploads.Warm), keys.Publisher, keys.Origin)
 	mux.Handle("/", o.guard(func(_ http.ResponseWriter, r *http.Request) error {
-		return refused("this origin does not know the request %.80q", r.URL.Path)
+		return serve.Refused("this origin does not know the request %.80q", r.URL.Path)
 	}, everyone))
 	return mux
 }
 
-// caller is who sent a request.
-type caller struct {
-	keys.Holder
-	addr string
-}
-
-type callerKey struct{}
-
-// callerOf takes the context of a request that guard has admitted.
-func callerOf(ctx context.Context) caller { return ctx.Value(callerKey{}).(caller) }
-
 // asOrigin refuses a request that needs a store of this farm's images.
-func (o *Origin) asOrigin(h handler) handler {
+func (o *Origin) asOrigin(h serve.Handler) serve.Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		if o.witness {
-			return refused("it is a witness, which belongs only in --peers")
+			return serve.Refused("it is a witness, which belongs only in --peers")
 		} else if err := o.estranged(); err != nil {
 			return retry.Later(err)
 		}
@@ -102,70 +85,26 @@ func (o *Origin) asOrigin(h handler) handler {
 }
 
 // guard admits callers of this version in one of the roles.
-func (o *Origin) guard(h handler, roles []keys.Role) http.HandlerFunc {
+func (o *Origin) guard(h serve.Handler, roles []keys.Role) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		var err error
-		from := caller{keys.Peer(*r.TLS), r.RemoteAddr}
+		from := serve.Caller{Holder: keys.Peer(*r.TLS), Addr: r.RemoteAddr}
 		switch version, role := r.Header.Get(originapi.HeaderVersion), from.Role; {
 		case version != originapi.Version:
-			err = refused("it speaks version %s of the control protocol, and this program version %.20s: upgrade the older one",
+			err = serve.Refused("it speaks version %s of the control protocol, and this program version %.20s: upgrade the older one",
 				originapi.Version, cmp.Or(version, "none"))
 		case !slices.Contains(roles, role):
-			err = refused("a caller in the %s role may not use %s", role, r.URL.Path)
-		case !o.enter():
+			err = serve.Refused("a caller in the %s role may not use %s", role, r.URL.Path)
+		case !o.tasks.Enter():
 			err = retry.Later(errors.New("the origin is stopping"))
 		default:
 			defer o.tasks.Done()
 			o.keyBook.see(from.Holder)
 			o.keyBook.due.note(role, keys.PeerStanding(r.TLS))
-			err = h(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, from)))
+			err = h(w, r.WithContext(serve.WithCaller(r.Context(), from)))
 		}
 		if err != nil {
 			originapi.WriteError(w, err)
 		}
 	}
-}
-
-// answer makes a handler of a function from one JSON value to another.
-func answer[Request, Reply any](f func(*http.Request, Request) (Reply, error)) handler {
-	return func(w http.ResponseWriter, r *http.Request) error {
-		request, err := decode[Request](w, r)
-		if err != nil {
-			return err
-		}
-		reply, err := f(r, request)
-		if err != nil {
-			return err
-		}
-		_ = json.NewEncoder(w).Encode(reply) // fails only if the caller has gone
-		return nil
-	}
-}
-
-func decode[Request any](w http.ResponseWriter, r *http.Request) (request Request, err error) {
-	err = readRequest(w, r, func(body io.Reader) error { return json.NewDecoder(body).Decode(&request) })
-	return request, err
-}
-
-// readRequest bounds a request's size, and the wait for it.
-func readRequest(w http.ResponseWriter, r *http.Request, parse func(io.Reader) error) error {
-	if err := http.NewResponseController(w).SetReadDeadline(time.Now().Add(stallTimeout)); err != nil {
-		return err
-	}
-	limit := int64(originapi.MaxMessage)
-	if r.URL.Path == originapi.PathRaft {
-		limit = originapi.MaxReply
-	}
-	err := parse(http.MaxBytesReader(w, r.Body, limit))
-	if errors.Is(err, os.ErrDeadlineExceeded) { // as when an upload that waits for the disk fills the connection's window
-		return retry.Later(fmt.Errorf("the request did not arrive in time: %w", err))
-	} else if err != nil {
-		return refused("unreadable request: %w", err)
-	}
-	return nil
-}
-
-// refused blames the request.
-func refused(format string, args ...any) error {
-	return fmt.Errorf("%w: %w", originapi.ErrRefused, fmt.Errorf(format, args...))
 }

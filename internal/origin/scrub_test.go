@@ -14,6 +14,9 @@ import (
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/dashboard"
+	"swarmboot/internal/origin/ingest"
+	"swarmboot/internal/origin/replica"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/upload"
@@ -93,7 +96,7 @@ func TestPublishingRepairsACutPack(t *testing.T) {
 func TestPublishingRepairsBesideOlderPublishes(t *testing.T) {
 	t.Parallel()
 	r := rigOnRealDisks(t, 1)
-	for range maxLeases - 2 {
+	for range ingest.MaxLeases - 2 {
 		defer must.Get(upload.Start(t.Context(), r.client(keys.Publisher), upload.Options{})).Close()
 	}
 	for seed, name := range []string{"rc1", "rc2", "rc3"} { // any lease's finder may answer
@@ -158,7 +161,8 @@ func TestADamagedStoreNeverLooksSoundOnceItsScrubHasBegun(t *testing.T) {
 		t.Fatalf("the damaged pack must be the last that is due, but there are %v", packs)
 	}
 	s.rot()
-	var state *scrubState
+	var scrubber *replica.Replica
+	found := func() (h dashboard.Health) { scrubber.Describe(&h); return h }
 	var scrubbing, seemedSound atomic.Bool
 	started := make(chan struct{})
 	s.disk = watchedFS{s.disk, func(direct bool) {
@@ -166,14 +170,14 @@ func TestADamagedStoreNeverLooksSoundOnceItsScrubHasBegun(t *testing.T) {
 			<-started
 			scrubbing.Store(true)
 		}
-		if scrubbing.Load() && state.unchecked.Load() == 0 && state.damaged.Load() == 0 {
+		if scrubbing.Load() && found().UncheckedBytes == 0 && len(found().Problems) == 0 {
 			seemedSound.Store(true)
 		}
 	}}
 	s.scrubSoon()
-	state = &s.scrubbed
+	scrubber = s.replica
 	close(started)
-	eventually(t, "the scrub ends", func() bool { return scrubbing.Load() && state.unchecked.Load() == 0 && state.damaged.Load() > 0 })
+	eventually(t, "the scrub ends", func() bool { return scrubbing.Load() && found().UncheckedBytes == 0 && len(found().Problems) > 0 })
 	if seemedSound.Load() {
 		t.Error("for a moment, the store had nothing unchecked and nothing damaged")
 	}

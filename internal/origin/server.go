@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"swarmboot/internal/origin/serve"
 	"swarmboot/internal/platform/goruntime"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/swarm/link"
@@ -20,27 +21,25 @@ const (
 	// Its kernel cannot answer for it, so this finds paused hosts too.
 	pingAfter   = 3 * time.Second
 	pingTimeout = 4 * time.Second
-	// stallTimeout bounds a handshake, a request's arrival, and any one write.
-	stallTimeout = 20 * time.Second
 )
 
 func (o *Origin) newServer(ring *keys.Ring) *http.Server {
 	server := &http.Server{
 		Handler:           goruntime.DieOnPanic(o.routes()),
-		ReadHeaderTimeout: stallTimeout,
+		ReadHeaderTimeout: serve.StallTimeout,
 		MaxHeaderBytes:    16 << 10,
 		ErrorLog:          newServerLog(o.log, ring, &o.condition.wrongKey),
 		ConnState:         o.conns.follow,
 		Protocols:         new(http.Protocols),
 		HTTP2: &http.HTTP2Config{
-			SendPingTimeout: pingAfter, PingTimeout: pingTimeout, WriteByteTimeout: stallTimeout,
+			SendPingTimeout: pingAfter, PingTimeout: pingTimeout, WriteByteTimeout: serve.StallTimeout,
 			MaxReadFrameSize:              32 << 10, // a caller counts as silent until a whole frame has come
 			MaxConcurrentStreams:          1024,
 			MaxReceiveBufferPerConnection: 4<<20 - 1, MaxReceiveBufferPerStream: 4<<20 - 1,
 		},
 		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
 			link.Protocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
-				if o.enter() {
+				if o.tasks.Enter() {
 					defer o.tasks.Done()
 					o.pieceServer.ServeConn(conn)
 				}

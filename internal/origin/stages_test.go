@@ -5,13 +5,14 @@ import (
 	"context"
 	"errors"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"swarmboot/internal/image/publish"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/ingest"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/precedence"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/upload"
@@ -113,7 +114,7 @@ func TestAnImageIsNotSafeWhileACountedOriginIsDown(t *testing.T) {
 		expectUnknown(t, r.publishInStages(0, func(func()) { r.origins[1].stop() }))
 		survivor := r.origins[0]
 		eventually(t, "there is a majority", func() bool { return survivor.confirm(t.Context()) == nil })
-		must.Pass(t, survivor.finish(must.Get(survivor.catalog.Image("rc2"))))
+		must.Pass(t, survivor.uploads.Finish(must.Get(survivor.catalog.Image("rc2"))))
 		r.expectOnlyBootable()
 		r.origins[1].start()
 		r.awaitSafe()
@@ -177,7 +178,7 @@ func TestRotOnEveryOriginKeepsAnImageFromBeingSafe(t *testing.T) {
 		t.Errorf("the publish gives %v", err)
 	}
 	for _, s := range r.origins {
-		if err := s.finish(must.Get(s.catalog.Image("rc2"))); !errors.Is(err, store.ErrIncomplete) {
+		if err := s.uploads.Finish(must.Get(s.catalog.Image("rc2"))); !errors.Is(err, store.ErrIncomplete) {
 			t.Errorf("an origin's own try gives %v", err)
 		}
 	}
@@ -227,31 +228,22 @@ func TestOnlyALeaseThatHasRereadAnImageMakesItSafe(t *testing.T) {
 	})
 }
 
-func TestRereadingWaitsOnlyForGuestsAndNotForEver(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		var p precedence
-		p.diskReads.Add(1)
-		for sinceGuestAsked, want := range map[time.Duration]time.Duration{0: longestYield, servingTime: 0} {
-			began := time.Now()
-			p.yield(t.Context(), func() time.Duration { return sinceGuestAsked })
-			if waited := time.Since(began); waited != want {
-				t.Errorf("%v after a guest's request, it waited for %v", sinceGuestAsked, waited)
-			}
-		}
-	})
-}
-
 func TestAnOriginsRereadingTakesItsTurnToYield(t *testing.T) {
 	t.Parallel()
-	const turn = 10 * longestYield
+	const turn = 200 * time.Millisecond
 	r := newRig(t, 1)
 	s, record := r.origins[0], r.publish("rc", randomImage(1, 4<<20))
-	s.precedence.yielding.Lock()
+	config := s.ingestConfig()
+	config.Guests = precedence.New(slowLoad(turn))
 	began := time.Now()
-	time.AfterFunc(turn, s.precedence.yielding.Unlock)
-	must.Pass(t, s.readWhole(record))
+	must.Pass(t, ingest.New(config).ReadWhole(record))
 	if took := time.Since(began); took < turn {
-		t.Errorf("the image was read in %v, while another reader was yielding", took)
+		t.Errorf("the image was read in %v, without asking whether guests are waiting", took)
 	}
 }
+
+// slowLoad takes a while to say that no guest is waiting.
+type slowLoad time.Duration
+
+func (s slowLoad) SinceGuestAsked() time.Duration { time.Sleep(time.Duration(s)); return time.Hour }
+func (slowLoad) Backlogged() bool                 { return false }

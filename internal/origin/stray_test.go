@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/fleet"
 	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs/crashfs"
@@ -16,7 +17,7 @@ func TestAnOriginThatKnowsNoOtherBindsOnlyOnceItsFarmHasHadTimeToCall(t *testing
 	inBubble(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		record := r.publish("rc", tinyImage)
-		if waited := time.Since(r.origins[0].started); waited < returnTime {
+		if waited := time.Since(r.origins[0].started); waited < fleet.ReturnTime {
 			t.Errorf("it bound a name %v after its start", waited)
 		}
 		must.Get(r.origins[0].catalog.Image(record.Name))
@@ -33,7 +34,7 @@ func TestAnEmptyOriginWithNoPeersHeedsAHostOfSeveral(t *testing.T) {
 		emptied.peers = nil
 		emptied.startOn(crashfs.New(2))
 		r.settle()
-		eventually(t, "the host calls", func() bool { return emptied.visits.count() == 1 })
+		eventually(t, "the host calls", func() bool { return emptied.fleet.CheckIns() == 1 })
 		operator := r.client(keys.Publisher, emptied)
 		_, _, err := uploadToAll(t.Context(), operator, "rc", numbered(1))
 		wantRetry(t, err)

@@ -14,6 +14,7 @@ import (
 
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/fleet"
 	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs"
@@ -151,7 +152,7 @@ func TestWhichRestartsKeepAnImageInTheTrash(t *testing.T) {
 			r.settle()
 			after := r.publish("after", numbered(2))
 			eventually(t, "the hosts are up", func() bool {
-				return !slices.ContainsFunc(r.origins, func(s *site) bool { return s.visits.count() == 0 })
+				return !slices.ContainsFunc(r.origins, func(s *site) bool { return s.fleet.CheckIns() == 0 })
 			})
 			must.Pass(t, r.remove("after"))
 			r.wantFreed(after)
@@ -181,7 +182,7 @@ func TestTheGraceRunsOnlyWithTheFarmAndALaterRestartDoesNotRenewIt(t *testing.T)
 		time.Sleep(off)
 		r.start()
 		after := left()
-		if passed := before - after; passed < returnTime/2 || passed > time.Since(began)-off {
+		if passed := before - after; passed < fleet.ReturnTime/2 || passed > time.Since(began)-off {
 			t.Errorf("%v of the grace passed in %v, of which the farm was off for %v", passed, time.Since(began), off)
 		}
 		grace := catalog.DefaultGrace - after + time.Second

@@ -1,0 +1,121 @@
+// Package announce tells the hosts of the catalogue's newest images, its latest moves of tags and its removals.
+//
+// A new release is announced only once its prefetch plan is compiled. Tags and removals are announced only with a receipt, which
+// vouches that they come from the farm's log.
+package announce
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"swarmboot/internal/image/profile"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/chores"
+	"swarmboot/internal/origin/roster"
+	"swarmboot/internal/platform/retry"
+)
+
+const (
+	// gatherPause gathers the catalogue's changes into one announcement.
+	gatherPause = 30 * time.Millisecond
+	// announced is how many of the newest releases hosts hear of, and how many of the newest commits.
+	announced = 64
+	// plannedAhead is how many of those releases get their plans compiled before anyone asks.
+	plannedAhead = 4
+)
+
+// Config is what an Announcer needs.
+type Config struct {
+	Catalog *catalog.Catalog
+	Library *profile.Library
+	Roster  *roster.Roster
+	Receipt func() catalog.Receipt // zero until this member has woken
+	Tasks   *chores.Group
+}
+
+// Announcer keeps the roster's list of images up to date.
+type Announcer struct {
+	config Config
+
+	announcing sync.Mutex      // held from listing the images to publishing the list
+	planned    map[string]bool // under announcing: whether each announced image's first plan is done
+}
+
+// New announces nothing yet.
+func New(config Config) *Announcer { return &Announcer{config: config} }
+
+// Follow passes each change on to the hosts.
+func (a *Announcer) Follow() {
+	for retry.Sleep(a.config.Tasks.Context(), gatherPause) {
+		changed := a.config.Catalog.Changed()
+		a.Announce()
+		select {
+		case <-changed:
+		case <-a.config.Tasks.Context().Done():
+		}
+	}
+}
+
+// Announce tells the hosts of any change to the catalogue's images and tags.
+func (a *Announcer) Announce() {
+	a.announcing.Lock()
+	defer a.announcing.Unlock()
+	receipt := a.config.Receipt() // It is read first, since it vouches that the rest comes from the log.
+	live, _ := a.config.Catalog.Live()
+	tags, trash := a.config.Catalog.Pointers(), a.config.Catalog.Trash()
+	if receipt.Farm == "" { // hosts keep removals for good, and this store may be from before a rebuild
+		tags, trash = nil, nil
+	}
+	a.config.Roster.SetImages(append(a.withPlans(newest(live, false, tags)), newest(live, true, nil)...), tags, trash, receipt)
+}
+
+// newest returns the commits to announce, or the releases. They are counted apart, so that no number of commits hides a release.
+// An older image that a tag leads to is announced too, since jobs may boot it every day.
+func newest(live []store.Record, commits bool, tags []catalog.Pointer) []store.Record {
+	tagged := map[string]bool{}
+	for _, tag := range tags {
+		tagged[tag.Image.Name] = true
+	}
+	kind := slices.DeleteFunc(slices.Clone(live), func(r store.Record) bool { return r.Commit != commits })
+	older := max(0, len(kind)-announced)
+	return append(slices.DeleteFunc(kind[:older], func(r store.Record) bool { return !tagged[r.Name] }), kind[older:]...)
+}
+
+// withPlans leaves out the new images whose plans are still being compiled, and starts on those.
+// A host that knows an image waits for a plan only briefly. The caller holds announcing.
+func (a *Announcer) withPlans(images []store.Record) (ready []store.Record) {
+	before := a.planned
+	a.planned = map[string]bool{}
+	for i, image := range images {
+		done, started := before[image.Name]
+		if !started {
+			done = i < len(images)-plannedAhead
+			if !done && a.config.Tasks.Enter() {
+				go a.planAhead(image)
+			}
+		}
+		a.planned[image.Name] = done
+		if done {
+			ready = append(ready, image)
+		}
+	}
+	return ready
+}
+
+func (a *Announcer) planAhead(image store.Record) {
+	defer a.config.Tasks.Done()
+	for {
+		// Any other failure is reported to whoever needs the plan.
+		if _, err := a.config.Library.Plan(a.config.Tasks.Context(), image); !errors.Is(err, context.DeadlineExceeded) {
+			break
+		}
+	}
+	a.announcing.Lock()
+	a.planned[image.Name] = true
+	a.announcing.Unlock()
+	a.Announce()
+}

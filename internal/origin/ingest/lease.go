@@ -1,0 +1,121 @@
+package ingest
+
+import (
+	"errors"
+	"net/http"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/serve"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/retry"
+)
+
+// MaxLeases bounds the publishers' uploads under way, and apart from them the contributors', so that those can hold up no release.
+const MaxLeases = 16
+
+// leases are the publishes under way.
+type leases struct {
+	places, contributors *semaphore.Weighted
+	open                 sync.Map // *publish, by its lease's ID
+}
+
+// A publish is an upload under way. It lasts as long as its lease.
+type publish struct {
+	*store.Lease
+	lender  atomic.Pointer[lender]          // nil unless the publish is early
+	readied atomic.Pointer[originapi.Ready] // what the store was last found to have of the image, which the lease keeps
+}
+
+// extent is "" unless the publish has readied the image.
+func (p *publish) extent(digest piece.Name) originapi.Extent {
+	if readied := p.readied.Load(); readied != nil && readied.Record.Digest == digest {
+		return readied.Extent
+	}
+	return ""
+}
+
+// Lease keeps gc from the pieces that the publisher asks about, for as long as the request lasts.
+func (u *Uploads) Lease(w http.ResponseWriter, r *http.Request) error {
+	id := originapi.LeaseOf(r)
+	if id == "" {
+		return serve.Refused("the lease has no ID")
+	}
+	if !u.leases.hasPlace(id) {
+		places := u.leases.places
+		if serve.CallerOf(r.Context()).Role == keys.Contributor {
+			places = u.leases.contributors
+		}
+		if err := places.Acquire(r.Context(), 1); err != nil {
+			return err
+		}
+		defer places.Release(1)
+	}
+	held, err := u.config.Store.NewLease(r.Context())
+	if err != nil {
+		return err
+	}
+	defer held.Close()
+	held.Proof.Yield = u.config.Guests.Yield
+	if _, taken := u.leases.open.LoadOrStore(id, &publish{Lease: held}); taken {
+		return serve.Refused("another publish has this lease")
+	}
+	defer u.leases.open.Delete(id)
+	u.config.Tasks.Go(func() { held.Reread(r.Context()) }) // apart, so that a disk that hangs cannot keep the lease open
+	if serve.Send(w, nil) == nil {
+		<-r.Context().Done()
+	}
+	return nil
+}
+
+// hasPlace reports whether an upload has a lease here already, under another of this origin's addresses. Waiting for a second place
+// could last for ever.
+func (all *leases) hasPlace(id string) bool {
+	count := 0
+	for other := range all.open.Range {
+		if originapi.UploadOf(other.(string)) == originapi.UploadOf(id) {
+			count++
+		}
+	}
+	return count > 0 && count < originapi.MaxOrigins
+}
+
+// of returns the publish whose lease a request names.
+func (all *leases) of(r *http.Request) (*publish, error) {
+	if held, open := all.open.Load(originapi.LeaseOf(r)); open {
+		return held.(*publish), nil
+	}
+	return nil, retry.Later(errors.New("the publish has lost its lease"))
+}
+
+// Readied reports whether a publish under way has passed a check of an image, which its lease then keeps.
+func (u *Uploads) Readied(digest piece.Name) bool {
+	for _, held := range u.leases.open.Range {
+		if held.(*publish).extent(digest) != "" {
+			return true
+		}
+	}
+	return false
+}
+
+func (all *leases) haveRead(digest piece.Name) bool {
+	for _, held := range all.open.Range {
+		if held.(*publish).extent(digest) == originapi.Sound {
+			return true
+		}
+	}
+	return false
+}
+
+// Leases lists the IDs of the open leases.
+func (u *Uploads) Leases() (ids []string) {
+	for id := range u.leases.open.Range {
+		ids = append(ids, id.(string))
+	}
+	return ids
+}

@@ -1,0 +1,66 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+
+	"swarmboot/internal/image/index"
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
+)
+
+// KeepRoom tops up the store's reserve.
+func (r *Replica) KeepRoom() error {
+	r.reserving.Lock()
+	defer r.reserving.Unlock()
+	return r.config.Store.Reserve(r.config.Tasks.Context())
+}
+
+// Completes fetches the image that a collection was refused for, and reports whether another origin has supplied it.
+// Beside an unreadable pack, the store cannot tell a page that is yet to be copied from one that is lost.
+func (r *Replica) Completes(ctx context.Context, refusal error) bool {
+	var incomplete store.IncompleteError
+	if !errors.As(refusal, &incomplete) {
+		return false
+	}
+	for _, peer := range r.config.Others {
+		if r.Fetch(ctx, peer, store.Record{Digest: incomplete.Digest, Size: index.AnySize}) == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// Gone asks the store, since it keeps the pieces of a freed image that a host has claimed in time.
+func (r *Replica) Gone(req *http.Request, digest piece.Name) (bool, error) {
+	if err := r.checkDigest(digest); !errors.Is(err, store.ErrNotFound) {
+		return false, err
+	}
+	missing, err := r.config.Store.Missing(req.Context(), store.Record{Digest: digest, Size: index.AnySize})
+	return len(missing) > 0, err
+}
+
+// Usage compares an image with the other live ones. That reads all their indexes, so requests take turns.
+func (r *Replica) Usage(req *http.Request, name string) (store.Usage, error) {
+	if err := r.measuring.Acquire(req.Context(), 1); err != nil {
+		return store.Usage{}, err
+	}
+	defer r.measuring.Release(1)
+	image, err := r.config.Catalog.Image(name)
+	if err != nil {
+		return store.Usage{}, err
+	}
+	others := slices.DeleteFunc(slices.Concat(r.config.Catalog.Live()), func(other store.Record) bool { return other.Name == name })
+	return r.config.Store.Usage(req.Context(), image, others)
+}
+
+// checkDigest fails unless a live image has a digest, or the store has a removed one with it.
+func (r *Replica) checkDigest(digest piece.Name) error {
+	if slices.ContainsFunc(slices.Concat(r.config.Catalog.Live()), func(record store.Record) bool { return record.Digest == digest }) {
+		return nil
+	}
+	_, err := r.config.Store.ByDigest(digest)
+	return err
+}

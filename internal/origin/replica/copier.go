@@ -1,0 +1,174 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/profile"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
+)
+
+const (
+	copyPeriod = time.Second
+	// copyPause is the wait before a failed copy is tried again.
+	copyPause = 10 * time.Second
+)
+
+// copier brings over what peers have and this origin lacks. One goroutine runs it.
+type copier struct {
+	*Replica
+	// Each round keeps only the entries that it still needs.
+	done, nextDone map[job]attempt
+	// proof begins with the round's first copy, so that it reads a piece once, and none that the round has written.
+	proof *store.Proof
+}
+
+// A job is one thing to copy from one peer.
+type job struct {
+	peer    string
+	what    string // for the log
+	digest  piece.Name
+	version uint64
+}
+
+type attempt struct {
+	at  time.Time
+	err error
+}
+
+func (r *Replica) copyFromPeers() {
+	c := &copier{Replica: r}
+	tick := time.NewTicker(copyPeriod)
+	defer tick.Stop()
+	for {
+		select {
+		case <-tick.C:
+			c.round()
+		case name := <-r.damaged:
+			c.repair(name)
+		case <-r.config.Tasks.Context().Done():
+			return
+		}
+	}
+}
+
+func (c *copier) round() {
+	c.nextDone = map[job]attempt{}
+	_, lacking := c.config.Catalog.Live()
+	_, lackingSpared := c.config.Catalog.Spared()
+	lacks := map[string]store.Record{}
+	for _, image := range slices.Concat(lacking, lackingSpared) {
+		lacks[image.Name] = image
+	}
+	offered := map[string]bool{} // of the removed ones
+	for addr, peer := range c.config.Others {
+		stock, _ := peer.Stock(c.config.Tasks.Context()) // the origin's health tells of one that does not answer
+		if c.config.Catalog.Farm().Excludes(stock.Farm) || c.config.Member.Estranged() != nil {
+			continue
+		}
+		for _, image := range stock.Images {
+			if wanted := lacks[image.Name]; wanted.Digest == image.Digest && !c.config.Catalog.Holds(image.Name) {
+				if slices.Contains(lackingSpared, wanted) {
+					offered[image.Name] = true
+				}
+				c.try(job{addr, "image " + image.Name, image.Digest, 0}, func() error { return c.copyImage(peer, image) })
+			}
+			if version := stock.Profiles[image.Digest]; version != 0 && c.config.Catalog.Holds(image.Name) {
+				c.try(job{addr, "the profile of " + image.Name, image.Digest, version}, func() error { return c.copyBoots(peer, image.Digest) })
+			}
+		}
+	}
+	c.lackingSpared.Store(int64(len(offered)))
+	c.done, c.proof = c.nextDone, nil
+}
+
+// Fetch brings what the store lacks of an image from a peer.
+func (r *Replica) Fetch(ctx context.Context, peer *originclient.Client, image store.Record) error {
+	if err := r.fetching.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer r.fetching.Release(1)
+	return peer.CopyImage(ctx, r.config.Store, image)
+}
+
+// try runs a job unless it has just failed, or has succeeded for this version.
+func (c *copier) try(j job, run func() error) {
+	last, tried := c.done[j]
+	if !tried || last.err != nil && time.Since(last.at) >= copyPause {
+		err := run()
+		if err != nil && last.err == nil && c.config.Tasks.Context().Err() == nil {
+			c.config.Log.Warn("cannot copy "+j.what, "peer", j.peer, "digest", j.digest, "err", err)
+		}
+		last = attempt{time.Now(), err}
+	}
+	if last.err != nil || j.version != 0 { // an image that is lacking again has been freed since
+		c.nextDone[j] = last
+	}
+}
+
+func (c *copier) copyImage(peer *originclient.Client, image store.Record) error {
+	err := c.fetchSound(peer, image)
+	if err == nil {
+		err = c.Shelve(image)
+	}
+	if err == nil {
+		c.config.Log.Info("copied", "image", image.Name, "peer", peer.Origins()[0])
+	}
+	return err
+}
+
+// fetchSound also reads the pieces that the store had already. One that no recorded image uses has been through no check.
+func (c *copier) fetchSound(peer *originclient.Client, image store.Record) (err error) {
+	if c.proof == nil {
+		c.proof, err = c.config.Guests.NewProof(c.config.Store)
+	}
+	if err != nil {
+		return err
+	}
+	if err := c.Fetch(c.config.Tasks.Context(), peer, image); err != nil {
+		return err
+	}
+	damaged, err := c.proof.DamagedOld(c.config.Tasks.Context(), image)
+	if err != nil || len(damaged) == 0 {
+		return err
+	}
+	return c.Fetch(c.config.Tasks.Context(), peer, image)
+}
+
+func (c *copier) copyBoots(peer *originclient.Client, digest piece.Name) error {
+	own, err := c.config.Library.List(digest)
+	if err != nil {
+		return err
+	}
+	want := func(theirs profile.Summary) bool {
+		return !slices.ContainsFunc(own, func(s profile.Summary) bool { return s.ID == theirs.ID && s.Pieces >= theirs.Pieces })
+	}
+	return peer.Boots(c.config.Tasks.Context(), digest, want, func(boot originapi.Boot) error { return c.addBoot(c.config.Tasks.Context(), boot) })
+}
+
+// repair fetches again the pieces that reads have found damaged, starting with first.
+func (c *copier) repair(first piece.Name) {
+	set := map[piece.Name]bool{first: true}
+	for range len(c.damaged) {
+		set[<-c.damaged] = true
+	}
+	var refs []piece.Ref
+	for name := range set {
+		refs = append(refs, piece.Ref{Name: name})
+	}
+	_, err := c.config.Store.Lacks(c.config.Tasks.Context(), refs) // after a passing error, the store has them again
+	names := slices.Collect(maps.Keys(set))
+	for _, peer := range c.config.Others {
+		err = errors.Join(err, peer.CopyPieces(c.config.Tasks.Context(), c.config.Store, names))
+	}
+	c.config.Tasks.Sometimes(func() {
+		c.config.Log.Warn("the store is damaged: run `swarmboot verify`",
+			"pieces", len(set), "not_mended", len(slices.DeleteFunc(names, c.config.Store.Has)), "err", err)
+	})
+}

@@ -1,0 +1,53 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/serve"
+)
+
+// supplyBytes is how much is gathered for one write. Guests' pieces cannot overtake what has been written.
+const supplyBytes = 128 << 10
+
+// GivePieces serves other origins' copiers, and `verify`. It leaves out what it has no good copy of.
+func (r *Replica) GivePieces(w http.ResponseWriter, req *http.Request) error {
+	names, err := serve.Decode[[]piece.Name](w, req)
+	if err != nil {
+		return err
+	}
+	var stream []byte
+	for i, name := range names {
+		if stored, err := r.Read(name); err == nil {
+			stream = originapi.AppendPiece(stream, name, stored)
+		}
+		if len(stream) >= supplyBytes || i == len(names)-1 {
+			if err := serve.Send(w, stream); err != nil || i == len(names)-1 {
+				return err // if the stream is broken, the caller sees no more of it
+			}
+			r.config.Guests.YieldLink(req.Context())
+			stream = stream[:0]
+		}
+	}
+	return nil
+}
+
+// Stock lists what another origin may copy from here.
+func (r *Replica) Stock() originapi.Stock {
+	live, _ := r.config.Catalog.Live()
+	removed, _ := r.config.Catalog.Spared()
+	stock := originapi.Stock{Farm: r.config.Catalog.Farm(), Images: append(removed, live...), Profiles: map[piece.Name]uint64{}}
+	slices.Reverse(stock.Images) // the newest is likeliest to be booted
+	for _, image := range live {
+		if boots, _ := r.config.Library.List(image.Digest); len(boots) > 0 { // unreadable ones cannot be copied anyway
+			stock.Profiles[image.Digest] = cmp.Or(xxh3.Hash(fmt.Append(nil, boots)), 1)
+		}
+	}
+	return stock
+}
