@@ -13,6 +13,7 @@ import (
 	"swarmboot/internal/cli/config"
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/publish"
+	"swarmboot/internal/image/source"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/upload"
 )
@@ -21,15 +22,15 @@ type publishCommand struct {
 	Image string `arg:"" help:"A disk image, perhaps packed or in a tar or zip archive: a file, a URL (https, or http with a checksum), oci://REGISTRY/REPOSITORY:TAG, a block device, or - for standard input."`
 	releaseFlags
 
-	Format publish.Format `env:"SWARMBOOT_IMAGE_FORMAT" config:"table" placeholder:"FORMAT" help:"How the file holds its disk: raw, qcow2, vmdk, vhd, vhdx or vdi. A file of another format is refused, and so is one that is in doubt without this."`
+	Format source.Format `env:"SWARMBOOT_IMAGE_FORMAT" config:"table" placeholder:"FORMAT" help:"How the file holds its disk: raw, qcow2, vmdk, vhd, vhdx or vdi. A file of another format is refused, and so is one that is in doubt without this."`
 	// ForceRaw accepts a disk whose first bytes look like a container's. It is off because such a file is nearly always a
 	// container, and its name would stand for the wrong bytes for good. Give it only for a disk known to be raw. See
 	// journal/judging-sources.md.
-	ForceRaw bool            `help:"Publish a raw disk as it is, although its guest wrote the header of an image, an archive or a packed file on it."`
-	Parent   string          `placeholder:"NAME" help:"The image whose boots predict this one's (default: the one that it shares most with)."`
-	SHA256   *piece.Name     `name:"sha256" env:"SWARMBOOT_SHA256" placeholder:"HEX" help:"Refuse the input file unless it has this checksum."`
-	SHA512   *publish.SHA512 `name:"sha512" env:"SWARMBOOT_SHA512" placeholder:"HEX" help:"Like --sha256, for a SHA-512."`
-	Size     *config.Size    `placeholder:"SIZE" help:"Refuse a disk of any other size. A pipe needs this or a checksum, unless its content states its length."`
+	ForceRaw bool           `help:"Publish a raw disk as it is, although its guest wrote the header of an image, an archive or a packed file on it."`
+	Parent   string         `placeholder:"NAME" help:"The image whose boots predict this one's (default: the one that it shares most with)."`
+	SHA256   *piece.Name    `name:"sha256" env:"SWARMBOOT_SHA256" placeholder:"HEX" help:"Refuse the input file unless it has this checksum."`
+	SHA512   *source.SHA512 `name:"sha512" env:"SWARMBOOT_SHA512" placeholder:"HEX" help:"Like --sha256, for a SHA-512."`
+	Size     *config.Size   `placeholder:"SIZE" help:"Refuse a disk of any other size. A pipe needs this or a checksum, unless its content states its length."`
 	// FollowBacking publishes an overlay without flattening it first. It is off because an image can name any local file as its
 	// backing file, and so have that published. Turn it on for images of your own build. See journal/reading-images.md.
 	FollowBacking bool `xor:"backing" help:"Read the backing files and extents that an image names."`
@@ -67,10 +68,12 @@ func (c *publishCommand) Run(e *env) error {
 		}
 	}
 	return c.publish(e, publish.Config{
-		Path: c.Image, Format: c.Format, Parent: c.Parent, SHA256: c.SHA256, SHA512: c.SHA512, Size: size,
-		FollowBacking: c.FollowBacking, AllowTruncated: c.AllowTruncated, ForceRaw: c.ForceRaw,
-		Base: c.Base, Notes: notesFolder(),
-		Remark: func(line string) { e.remark("%s", line) },
+		Options: source.Options{
+			Path: c.Image, Format: c.Format, SHA256: c.SHA256, SHA512: c.SHA512, Size: size,
+			FollowBacking: c.FollowBacking, AllowTruncated: c.AllowTruncated, ForceRaw: c.ForceRaw,
+			Remark: func(line string) { e.remark("%s", line) },
+		},
+		Parent: c.Parent, Base: c.Base, Notes: notesFolder(),
 	}, upload.Options{Audience: audience, Early: c.Early})
 }
 
@@ -90,8 +93,8 @@ func hideLinks(err error, args []string) error {
 		if _, rest, found := strings.Cut(arg, "://"); found {
 			link = rest
 		}
-		if err != nil && publish.MayBeLink(arg) && strings.Contains(err.Error(), link) {
-			err = errors.New(strings.ReplaceAll(err.Error(), link, publish.WithoutSecrets(link)))
+		if err != nil && source.MayBeLink(arg) && strings.Contains(err.Error(), link) {
+			err = errors.New(strings.ReplaceAll(err.Error(), link, source.WithoutSecrets(link)))
 		}
 	}
 	return err

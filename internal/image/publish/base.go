@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/source"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/platform/retry"
 )
@@ -44,23 +46,25 @@ func newBaseImage(ctx context.Context, from piece.Source, r store.Record) *baseI
 }
 
 // openBase returns the image that the user has named in place of an overlay's backing file.
-func (in *input) openBase(ctx context.Context, overlay *layer, h qcow2Header) (*baseImage, error) {
-	name := in.config.Base
-	to, err := in.config.To(ctx)
+func (c Config) openBase(ctx context.Context) (source.Base, error) {
+	name := c.Base
+	to, err := c.To(ctx)
 	if err != nil {
-		return nil, err
+		return source.Base{}, err
 	}
 	r, err := to.BuildOn(ctx, name)
 	if err != nil {
-		return nil, fmt.Errorf("--base: %w", err)
+		return source.Base{}, fmt.Errorf("--base: %w", err)
 	} else if r.Name != name {
-		return nil, fmt.Errorf("--base needs an image's name, and %s is a tag, which may have moved since the overlay was made; it now stands for %s", name, r.Name)
+		return source.Base{}, fmt.Errorf("--base needs an image's name, and %s is a tag, which may have moved since the overlay was made; it now stands for %s", name, r.Name)
 	}
 	base := newBaseImage(ctx, to, r)
 	if _, err := base.lookup(nil, 0, 1); errors.Is(err, fs.ErrPermission) {
-		return nil, fmt.Errorf("--base needs a key that may read %s, which a contributor's may only once the origins are upgraded", name)
+		return source.Base{}, fmt.Errorf("--base needs a key that may read %s, which a contributor's may only once the origins are upgraded", name)
 	}
-	return base, in.proveBase(ctx, overlay, h, base)
+	return source.Base{Disk: base, Name: r.Name, Size: r.Size, Digest: r.Digest, WasPublishedFrom: func(file source.Fingerprint) bool {
+		return slices.ContainsFunc(notesFolder(c.Notes).read(), func(n note) bool { return n.SameDisk(file) && n.Digest == r.Digest })
+	}}, nil
 }
 
 func (b *baseImage) lookup(dst []index.Entry, from, to int64) ([]index.Entry, error) {
@@ -127,7 +131,7 @@ func (b *baseImage) boundaryAfter(off int64) (int64, error) {
 
 func roundUpToBlock(off int64) int64 { return (off + piece.BlockSize - 1) &^ (piece.BlockSize - 1) }
 
-func (b *baseImage) read(p []byte, off int64) error {
+func (b *baseImage) Read(p []byte, off int64) error {
 	entries, err := b.lookup(nil, off, off+int64(len(p)))
 	if err != nil {
 		return err
@@ -165,7 +169,7 @@ func (b *baseImage) decode(buffer []byte, e index.Entry) ([]byte, error) {
 	return plain, err
 }
 
-func (b *baseImage) nextData(off int64) int64 {
+func (b *baseImage) NextData(off int64) int64 {
 	for step := int64(piece.MaxPlain); off < b.Size; off, step = off+step, min(2*step, 1<<30) {
 		entries, err := b.lookup(nil, off, off+step)
 		if err != nil {

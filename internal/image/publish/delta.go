@@ -1,7 +1,6 @@
 package publish
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -20,36 +19,6 @@ type delta struct {
 	changed []index.Range // in order, disjoint and inside the disk
 }
 
-// sortRanges returns the union of some ranges, up to an offset, in order.
-func sortRanges(list []index.Range, end int64) (sorted []index.Range) {
-	for _, r := range slices.SortedFunc(slices.Values(list), func(a, b index.Range) int { return cmp.Compare(a.Offset, b.Offset) }) {
-		sorted = appendRange(sorted, r.Offset, min(r.End(), end))
-	}
-	return sorted
-}
-
-// appendRange adds a range that starts no earlier than the last, and joins the two if they touch. It ignores an empty one.
-func appendRange(list []index.Range, from, to int64) []index.Range {
-	last := len(list) - 1
-	switch {
-	case from >= to:
-	case last >= 0 && from <= list[last].End():
-		list[last].Length = max(list[last].End(), to) - list[last].Offset
-	default:
-		list = append(list, index.Range{Offset: from, Length: to - from})
-	}
-	return list
-}
-
-// resized returns what differs between two disks because of their sizes. That includes the shorter one's last byte,
-// since an image's end closes its last piece.
-func resized(size, other int64) []index.Range {
-	if size == other {
-		return nil
-	}
-	return appendRange(nil, max(0, min(size, other)-1), index.MaxSize)
-}
-
 func (d *delta) changedBytes() (sum int64) {
 	for _, r := range d.changed {
 		sum += r.Length
@@ -65,7 +34,7 @@ func (d *delta) split(ctx context.Context, in *input, room *room, start func(*se
 	readUpTo := func(limit int64) error {
 		err := in.splitRange(ctx, from, to, room, func(s *segment) {
 			s.kept, kept = kept, index.Range{}
-			if s.last && to < in.size {
+			if s.last && to < in.Size {
 				s.last, s.seamLimit = false, limit
 			}
 			start(s)
@@ -88,12 +57,12 @@ func (d *delta) split(ctx context.Context, in *input, room *room, start func(*se
 		if err != nil {
 			return err
 		}
-		to = min(to, in.size)
+		to = min(to, in.Size)
 	}
-	if err := readUpTo(in.size); err != nil {
+	if err := readUpTo(in.Size); err != nil {
 		return err
 	}
-	end := in.newSegment(in.size)
+	end := in.newSegment(in.Size)
 	end.kept, end.last = kept, true
 	if _, err := room.enter(ctx, end, 0); err != nil {
 		return err
@@ -129,7 +98,7 @@ func (s *segment) readSeam(left []mark) error {
 		s.length += len(data)
 		s.seamBytes += len(data)
 	}
-	s.last = s.end() == s.in.size
+	s.last = s.end() == s.in.Size
 	return nil
 }
 

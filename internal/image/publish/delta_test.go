@@ -2,25 +2,28 @@ package publish
 
 import (
 	"bytes"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/source"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/imagetest"
 	"swarmboot/test/must"
 )
 
 // sparseDisk is in memory, and knows its holes.
 type sparseDisk []byte
 
-func (d sparseDisk) read(p []byte, off int64) error {
+func (d sparseDisk) Read(p []byte, off int64) error {
 	copy(p, d[off:len(d):len(d)][:len(p)])
 	return nil
 }
 
-func (d sparseDisk) nextData(off int64) int64 {
+func (d sparseDisk) NextData(off int64) int64 {
 	for off+piece.BlockSize <= int64(len(d)) && bytes.Equal(d[off:][:piece.BlockSize], zeros[:]) {
 		off += piece.BlockSize
 	}
@@ -35,9 +38,9 @@ func mixture(random *rand.Rand, length int) (data []byte) {
 		case 0:
 			data = append(data, make([]byte, 2*segmentBytes+blocks*piece.BlockSize)...)
 		case 1, 2, 3, 4:
-			data = append(data, bytes.Repeat(content(random.Uint64(), piece.BlockSize), blocks)...)
+			data = append(data, bytes.Repeat(imagetest.Content(random.Uint64(), piece.BlockSize), blocks)...)
 		default:
-			data = append(append(data, content(random.Uint64(), blocks*piece.BlockSize)...), make([]byte, random.IntN(7)*piece.BlockSize)...)
+			data = append(append(data, imagetest.Content(random.Uint64(), blocks*piece.BlockSize)...), make([]byte, random.IntN(7)*piece.BlockSize)...)
 		}
 	}
 	return data[:length]
@@ -65,22 +68,19 @@ func TestADeltaGivesTheDigestOfAWholeReading(t *testing.T) {
 		case 2:
 			after = after[:max(1, len(after)-anySize(1<<17))]
 		}
-		changed := resized(int64(len(before)), int64(len(after)))
+		changed := source.Resized(int64(len(before)), int64(len(after)))
 		for range random.IntN(7) {
 			at, length := anySize(len(after)+piece.BlockSize)%len(after), anySize([]int{1 << 12, 1 << 14, 1 << 17, len(before)/3 + 1<<12}[random.IntN(4)])
 			length = copy(after[at:], [][]byte{mixture(random, length), make([]byte, length)}[random.IntN(2)])
 			changed = append(changed, index.Range{Offset: int64(at), Length: int64(length)})
 		}
-		disk := withoutReserve{crashfs.New(1)}
+		disk := imagetest.WithoutReserve(crashfs.New(1))
 		base, _ := mustRun(t, disk, Config{Name: "a", Stream: bytes.NewReader(before)})
-		whole, want := mustRun(t, withoutReserve{crashfs.New(1)}, Config{Name: "a", Stream: bytes.NewReader(after)})
+		whole, want := mustRun(t, imagetest.WithoutReserve(crashfs.New(1)), Config{Name: "a", Stream: bytes.NewReader(after)})
 
 		to := must.Get(ToStore(t.Context(), disk, "store"))
-		in := &input{disk: sparseDisk(after), size: int64(len(after))}
-		if seed%3 == 0 { // Only a file is skimmed.
-			in.disk = &rawFile{reader: bytes.NewReader(after), seekData: in.disk.nextData, size: in.size}
-		}
-		in.delta = &delta{newBaseImage(t.Context(), to, base), sortRanges(changed, in.size)}
+		in := &input{Input: source.Of("", sparseDisk(after), int64(len(after)), nil), rereadable: seed%3 == 0} // Only what is rereadable is skimmed.
+		in.delta = &delta{newBaseImage(t.Context(), to, base), source.SortRanges(changed, in.Size)}
 		var got Progress
 		digest, size, err := encode(t.Context(), in, newPieceMaker(to, piece.Libzstd, nil), func(p Progress) { got = p })
 		to.Close()
@@ -98,7 +98,7 @@ func TestADeltaGivesTheDigestOfAWholeReading(t *testing.T) {
 // Whether a segment gets a window depends on how far the others have come, so the test above seldom reaches this case.
 func TestTheEmptySegmentThatEndsADeltaReadsNothing(t *testing.T) {
 	const size = piece.BlockSize
-	in := &input{disk: &rawFile{reader: bytes.NewReader(content(1, size)), size: size}, size: size}
+	in := &input{Input: source.Of("", patchDisk{&Patch{Read: func([]byte, int64) error { return io.EOF }}}, size, nil)}
 	end := in.newSegment(size)
 	end.window = make([]byte, piece.MaxPlain)
 	must.Pass(t, end.read())

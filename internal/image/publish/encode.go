@@ -8,6 +8,7 @@ import (
 
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/streams"
 )
 
 // maxAhead is how many segments may be finished behind a slow one. They hold only their entries.
@@ -30,7 +31,7 @@ func encode(ctx context.Context, in *input, maker *pieceMaker, report func(Progr
 		defer close(toAssemble)
 		var left leftover
 		for s := range toCut {
-			if _, err := receive(ctx, s.marked); err != nil {
+			if _, err := streams.Receive(ctx, s.marked); err != nil {
 				return err
 			}
 			if err := s.readSeam(left.marks); err != nil { // The segment has only guessed where its seam ends.
@@ -60,20 +61,20 @@ func encode(ctx context.Context, in *input, maker *pieceMaker, report func(Progr
 func (in *input) splitRange(ctx context.Context, offset, end int64, room *room, start func(*segment)) error {
 	for end < 0 || offset < end {
 		s, wanted := in.newSegment(offset), end-offset
-		if in.stream != nil {
+		if in.Stream != nil {
 			wanted = segmentBytes
 		}
 		most, err := room.enter(ctx, s, wanted)
 		if err != nil {
 			return err
 		}
-		if in.stream != nil {
-			s.length, s.last, err = in.readStream(ctx, s.window[piece.MaxPlain:])
+		if in.Stream != nil {
+			s.length, s.last, err = in.ReadStream(ctx, s.window[piece.MaxPlain:])
 			offset += segmentBytes
 		}
-		for in.stream == nil && !s.last && s.length < most && offset == s.end() {
+		for in.Stream == nil && !s.last && s.length < most && offset == s.end() {
 			s.length, s.last = s.length+int(min(segmentBytes, end-offset)), end-offset <= segmentBytes
-			offset = max(offset+segmentBytes, in.disk.nextData(offset)/segmentBytes*segmentBytes)
+			offset = max(offset+segmentBytes, in.Disk.NextData(offset)/segmentBytes*segmentBytes)
 		}
 		if err != nil {
 			return err
@@ -87,17 +88,9 @@ func (in *input) splitRange(ctx context.Context, offset, end int64, room *room, 
 	return nil
 }
 
-func receive[T any](ctx context.Context, c <-chan T) (value T, err error) {
-	select {
-	case value = <-c:
-	case <-ctx.Done():
-	}
-	return value, ctx.Err()
-}
-
 // assemble builds the index from the segments, in order.
 func assemble(ctx context.Context, segments <-chan *segment, in *input, pages *pageWriter, report func(Progress)) (piece.Name, int64, error) {
-	progress := Progress{Total: in.size}
+	progress := Progress{Total: in.Size}
 	defer func() { _, _ = pages.wait() }() // after a failure too, since the destination is about to be closed
 	builder := index.NewBuilder(pages.add)
 	builder.Reuse(in.patch.kept())
@@ -114,7 +107,7 @@ func assemble(ctx context.Context, segments <-chan *segment, in *input, pages *p
 			progress.Known += kept
 			progress.Unread += kept
 		}
-		if _, err := receive(ctx, s.done); err != nil {
+		if _, err := streams.Receive(ctx, s.done); err != nil {
 			return piece.Name{}, 0, err
 		}
 		for _, e := range s.entries {
@@ -128,7 +121,7 @@ func assemble(ctx context.Context, segments <-chan *segment, in *input, pages *p
 		progress.Added += s.counts.Added
 		report(progress)
 	}
-	progress.Done = max(progress.Done, in.size)
+	progress.Done = max(progress.Done, in.Size)
 	digest, err := builder.Finish(progress.Done)
 	added, pagesErr := pages.wait()
 	progress.Added += added

@@ -6,6 +6,7 @@ import (
 
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/imagetest"
 	"swarmboot/test/must"
 )
 
@@ -16,7 +17,7 @@ func (givenAway) LookUp(name string) (store.Record, error) { return store.Record
 
 func TestACommitIntoAStoreLooksItsNameUpAfterItsLongReading(t *testing.T) {
 	disk := crashfs.New(1)
-	commit, _ := mustRun(t, disk, stream("base", content(1, 1<<20)))
+	commit, _ := mustRun(t, disk, stream("base", imagetest.Content(1, 1<<20)))
 	commit.Name, commit.Parent, commit.Commit = "debug", commit.Digest, true
 	to := must.Get(ToFarmStore(t.Context(), disk, "store", givenAway{}))
 	defer to.Close()

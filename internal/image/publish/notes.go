@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/source"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/platform/statefile"
 	"swarmboot/internal/platform/vfs"
@@ -25,9 +26,7 @@ const (
 
 // A note says that a disk on this machine was published as an image. Losing one costs only a whole reading.
 type note struct {
-	Disk    version    `json:"disk"`
-	File    version    `json:"file"` // of the disk's topmost file
-	Path    string     `json:"path"` // where that file was
+	source.Fingerprint
 	Name    string     `json:"name"`
 	Digest  piece.Name `json:"digest"`
 	Cutting int        `json:"cutting"`
@@ -36,10 +35,13 @@ type note struct {
 // notes has the newest first.
 type notes []note
 
-// noteFiles returns the paths of the notes, the newest first. A false note would put other bytes under a name, so a
+// notesFolder is where the notes lie, or "" for nowhere.
+type notesFolder string
+
+// files returns the paths of the notes, the newest first. A false note would put other bytes under a name, so a
 // folder that another user can write has none.
-func (in *input) noteFiles() (paths []string, usable bool) {
-	folder := in.config.Notes
+func (f notesFolder) files() (paths []string, usable bool) {
+	folder := string(f)
 	var stat unix.Stat_t
 	if unix.Stat(folder, &stat) != nil || int(stat.Uid) != os.Geteuid() || stat.Mode&0o022 != 0 {
 		return nil, false
@@ -53,8 +55,8 @@ func (in *input) noteFiles() (paths []string, usable bool) {
 	return paths, err == nil
 }
 
-func (in *input) readNotes() (all notes) {
-	paths, _ := in.noteFiles()
+func (f notesFolder) read() (all notes) {
+	paths, _ := f.files()
 	for _, path := range paths {
 		if n, err := statefile.Read[note](vfs.OS, path, noteVersion); err == nil && n.Cutting == cutting {
 			all = append(all, n)
@@ -63,19 +65,17 @@ func (in *input) readNotes() (all notes) {
 	return all
 }
 
-// writeNote records that the input, which has been proven, is an image. It is only an aid, so it may fail.
-func (in *input) writeNote(r store.Record) {
-	disk, file := diskVersion(in.disk)
-	if disk == "" || os.MkdirAll(in.config.Notes, 0o700) != nil {
+// write records that a disk, which has been proven, is an image. It is only an aid, so it may fail.
+func (f notesFolder) write(disk source.Fingerprint, r store.Record) {
+	if disk.Empty() || os.MkdirAll(string(f), 0o700) != nil {
 		return
 	}
-	earlier, usable := in.noteFiles()
+	earlier, usable := f.files()
 	if !usable {
 		return
 	}
-	path, _ := os.Readlink(descriptorPath(file.file))
-	_ = statefile.Write(vfs.OS, filepath.Join(in.config.Notes, fmt.Sprintf("%016x-%d%s", time.Now().UnixNano(), os.Getpid(), noteSuffix)), noteVersion,
-		note{Disk: disk, File: file.version, Path: path, Name: r.Name, Digest: r.Digest, Cutting: cutting})
+	_ = statefile.Write(vfs.OS, filepath.Join(string(f), fmt.Sprintf("%016x-%d%s", time.Now().UnixNano(), os.Getpid(), noteSuffix)), noteVersion,
+		note{Fingerprint: disk, Name: r.Name, Digest: r.Digest, Cutting: cutting})
 	for _, old := range earlier[min(len(earlier), maxNotes-1):] {
 		_ = os.Remove(old)
 	}
@@ -92,19 +92,4 @@ func (n note) image(ctx context.Context, to Destination) *baseImage {
 		return nil
 	}
 	return base
-}
-
-// openFile returns the note's file, or nil unless it is in its place and unchanged.
-func (n note) openFile() *os.File {
-	if info, err := os.Stat(n.Path); err != nil || !info.Mode().IsRegular() {
-		return nil
-	}
-	file, err := os.OpenFile(n.Path, os.O_RDONLY|unix.O_NONBLOCK, 0)
-	if err != nil {
-		return nil
-	} else if currentVersion(file) != n.File {
-		file.Close()
-		return nil
-	}
-	return file
 }

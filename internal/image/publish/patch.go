@@ -25,11 +25,6 @@ type Patch struct {
 	Confirm func() error
 }
 
-func (in *input) openPatch(p *Patch) {
-	in.name, in.size, in.disk, in.patch = p.Name, p.Size, p, p
-	in.checks = append(in.checks, func(int64) error { return p.Confirm() })
-}
-
 // checkParent fails if the destination cannot have the kept parts. A removed image's pieces stay while a VM stands on it.
 func (p *Patch) checkParent(ctx context.Context, to Destination) error {
 	if p.Image == "" {
@@ -45,8 +40,10 @@ func (p *Patch) checkParent(ctx context.Context, to Destination) error {
 	return err
 }
 
-func (p *Patch) read(buf []byte, off int64) error { return p.Read(buf, off) }
-func (p *Patch) nextData(off int64) int64         { return off }
+type patchDisk struct{ patch *Patch }
+
+func (d patchDisk) Read(p []byte, off int64) error { return d.patch.Read(p, off) }
+func (patchDisk) NextData(off int64) int64         { return off }
 
 func (p *Patch) kept() []index.Part {
 	if p == nil {
@@ -60,7 +57,7 @@ func (in *input) split(ctx context.Context, room *room, start func(*segment)) er
 	if in.delta != nil {
 		return in.delta.split(ctx, in, room, start)
 	} else if in.patch == nil {
-		return in.splitRange(ctx, 0, in.size, room, start)
+		return in.splitRange(ctx, 0, in.Size, room, start)
 	}
 	for _, r := range in.patch.Data {
 		if err := in.splitRange(ctx, r.Offset, r.End(), room, start); err != nil {

@@ -12,6 +12,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/imagetest"
 	"swarmboot/test/must"
 )
 
@@ -30,7 +31,7 @@ func TestPublishingAgainRestoresALostPackInItsOwnEncoder(t *testing.T) {
 		mustRun(t, disk, Config{Name: "a", Stream: bytes.NewReader(data), Codec: codec})
 		must.Pass(t, disk.RemoveAll("store/packs"))
 		mustRun(t, disk, stream("a", data))
-		mustHold(t, disk, "a", data)
+		imagetest.MustHold(t, disk, "a", data)
 	}
 }
 
@@ -46,11 +47,11 @@ func TestPublishingAgainFollowsTheIndexThroughMixedEncoders(t *testing.T) {
 	}
 	mustRun(t, disk, Config{Name: "twins", Stream: bytes.NewReader(older), Codec: piece.LZ4}) // the same content, under other names
 	mustRun(t, disk, stream("b", newer))
-	mustHold(t, disk, "b", newer)
+	imagetest.MustHold(t, disk, "b", newer)
 
 	newer[5]++
 	_, _, err = run(t.Context(), disk, stream("b", newer))
-	mustSay(t, err, "already names other bytes")
+	imagetest.MustSay(t, err, "already names other bytes")
 }
 
 // halfHeld is a destination of which only a part has its pieces.
@@ -92,7 +93,7 @@ func TestAStoreTakesNoPieceThatLacksItsContent(t *testing.T) {
 	must.Pass(t, err)
 	defer to.Close()
 	stored := piece.Raw.Encode(nil, []byte("wrong"))
-	mustSay(t, to.Add(piece.Sum(stored), stored, store.Describe([]byte("right"))), "does not decode")
+	imagetest.MustSay(t, to.Add(piece.Sum(stored), stored, store.Describe([]byte("right"))), "does not decode")
 }
 
 // Repairs make old pieces again, so a library whose output changes must be added beside the old one, and not in its place.

@@ -10,21 +10,20 @@ import (
 	"time"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/source"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/platform/vfs"
 )
 
 // Config says what to publish, and where.
 type Config struct {
-	// Path is a disk image, perhaps packed or in an archive: a file, a URL, a container disk, a block device or a pipe.
-	// "-" is standard input.
-	Path string
+	// Options say which source is read, and how. Run sets their OpenBase.
+	source.Options
 	// Stream, if set, supplies the bytes in place of Path. Unlike a pipe, it must fail if it is cut short.
 	Stream io.Reader
 	// Patch, if set, supplies the disk in place of Path, and the parent.
-	Patch  *Patch
-	Format Format // by default, whichever is beyond doubt
-	Name   string
+	Patch *Patch
+	Name  string
 
 	Labels    store.Labels
 	Publisher string // origins put the key's label in its place
@@ -34,15 +33,8 @@ type Config struct {
 	// To opens another destination, once the input has been found readable.
 	To func(ctx context.Context) (Destination, error)
 
-	Codec          piece.Codec // for new pieces; default Libzstd
-	Parent         string      // the name of the image whose boots this one inherits; by default the most alike
-	SHA256         *piece.Name // of the input file; nil = unchecked
-	SHA512         *SHA512     // the same, if SHA256 is nil
-	Size           int64       // of the disk; 0 = unchecked
-	FollowBacking  bool        // read the files that an image names
-	ownDataOnly    bool        // take zeros for a qcow2 overlay's backing file, to learn whether its own file is whole
-	ForceRaw       bool        // publish a disk that starts or ends like an image, an archive or a packed file
-	AllowTruncated bool        // publish a disk that is shorter than its own tables say
+	Codec  piece.Codec // for new pieces; default Libzstd
+	Parent string      // the name of the image whose boots this one inherits; by default the most alike
 
 	// Base, if set, names the image that takes the place of a qcow2 overlay's backing file.
 	Base string
@@ -51,8 +43,6 @@ type Config struct {
 
 	// Progress, if set, is called often, by one goroutine at a time.
 	Progress func(Progress)
-	// Remark, if set, gets lines for the user about the source. It must be safe for concurrent use.
-	Remark func(line string)
 }
 
 // Progress counts bytes.
@@ -105,7 +95,7 @@ func Run(ctx context.Context, c Config) (store.Record, error) {
 	if err != nil {
 		return store.Record{}, err
 	}
-	defer in.close()
+	defer in.end()
 	defer stopReading()
 	to, err := c.To(ctx)
 	if err != nil {
@@ -116,11 +106,11 @@ func Run(ctx context.Context, c Config) (store.Record, error) {
 	bound, err := boundTo(ctx, to, c.Name)
 	if err != nil {
 		return store.Record{}, err
-	} else if bound != nil && in.size >= 0 && bound.Size != in.size {
+	} else if bound != nil && in.Size >= 0 && bound.Size != in.Size {
 		return store.Record{}, store.Taken(*bound)
 	}
 	r := store.Record{Name: c.Name, Cutting: cutting}
-	r.Provenance = store.Provenance{Labels: c.Labels, Publisher: c.Publisher, SourceChecksum: c.checksum().String()}
+	r.Provenance = store.Provenance{Labels: c.Labels, Publisher: c.Publisher, SourceChecksum: c.Checksum()}
 	if c.Patch != nil {
 		if err := c.Patch.checkParent(ctx, to); err != nil {
 			return store.Record{}, err
@@ -138,7 +128,7 @@ func Run(ctx context.Context, c Config) (store.Record, error) {
 	}
 	var known notes
 	if bound == nil { // A repeat is a repair, which needs every piece.
-		known = in.readNotes()
+		known = in.notes.read()
 	}
 	in.delta = in.findDelta(reading, to, known)
 	if in.delta != nil && in.delta.base.Name != c.Base {
@@ -148,9 +138,9 @@ func Run(ctx context.Context, c Config) (store.Record, error) {
 	}
 	if in.delta != nil {
 		base := in.delta.base
-		in.background.Go(base.fetchIndex)
+		in.fetching.Go(base.fetchIndex)
 		to.ReadAhead(base.Digest)
-		in.remark("%s was read only where it differs from %s", in.name, base.Name)
+		in.Remark("%s was read only where it differs from %s", in.Name, base.Name)
 	}
 	maker := newPieceMaker(to, cmp.Or(c.Codec, piece.Libzstd), bound)
 	r.Libzstd, r.Codec = maker.codec == piece.Libzstd && piece.HasLibzstd, codecNames[maker.codec]
@@ -162,11 +152,8 @@ func Run(ctx context.Context, c Config) (store.Record, error) {
 	if err != nil {
 		return store.Record{}, err
 	}
-	if err := in.prove(r.Size); err != nil {
+	if err := in.Prove(r.Size); err != nil {
 		return store.Record{}, err
-	}
-	for _, line := range in.remarks {
-		in.tell(line)
 	}
 	bound, err = boundTo(ctx, to, c.Name)
 	if err != nil {
@@ -180,8 +167,8 @@ func Run(ctx context.Context, c Config) (store.Record, error) {
 	r.Published, r.Publishing = time.Now().UTC(), time.Since(began)
 	r, err = to.Finish(ctx, r)
 	if err == nil {
-		in.writeNote(r)
-	} else if in.base != nil && errors.Is(err, store.ErrIncomplete) {
+		in.notes.write(source.FingerprintOf(in.Disk), r)
+	} else if c.Base != "" && errors.Is(err, store.ErrIncomplete) {
 		err = fmt.Errorf("%w; an overlay cannot mend its base, so first publish %s again", err, c.Base)
 	}
 	return r, err
@@ -215,3 +202,6 @@ func boundTo(ctx context.Context, to Destination, name string) (*store.Record, e
 	}
 	return &bound, cmp.Or(err, ctx.Err())
 }
+
+// Repeatable reports whether the source is an image that Run could read a second time. A pipe is not, and neither is a VM's disk.
+func (c Config) Repeatable() bool { return c.Patch == nil && c.Stream == nil && c.Options.Repeatable() }

@@ -17,39 +17,16 @@ import (
 	"go.uber.org/goleak"
 	"pgregory.net/rapid"
 
-	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/source"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/imagetest"
 	"swarmboot/test/must"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
-
-// content has no two blocks alike, and compresses quickly.
-func content(seed uint64, length int) []byte {
-	random, data := rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8)}), make([]byte, length)
-	for block := range slices.Chunk(data, piece.BlockSize) {
-		_, _ = random.Read(block[:min(len(block), 64)])
-		block[len(block)-1] = 1
-	}
-	return data
-}
-
-// writeSparse leaves holes where data has whole blocks of zeros.
-func writeSparse(t testing.TB, data []byte) string {
-	file, err := os.Create(filepath.Join(t.TempDir(), "image"))
-	must.Pass(t, err)
-	for off := 0; off < len(data); off += piece.BlockSize {
-		if block := data[off:min(off+piece.BlockSize, len(data))]; !bytes.Equal(block, zeros[:len(block)]) {
-			_, err := file.WriteAt(block, int64(off))
-			must.Pass(t, err)
-		}
-	}
-	must.Pass(t, file.Truncate(int64(len(data))), file.Close())
-	return file.Name()
-}
 
 // run publishes into the store on disk.
 func run(ctx context.Context, disk vfs.FS, c Config) (r store.Record, last Progress, err error) {
@@ -59,16 +36,6 @@ func run(ctx context.Context, disk vfs.FS, c Config) (r store.Record, last Progr
 	}
 	r, err = Run(ctx, c)
 	return r, last, err
-}
-
-// withoutReserve keeps a store from setting room aside, which would take most of a small test's time.
-type withoutReserve struct{ vfs.FS }
-
-func (w withoutReserve) OpenFile(name string, flags int, mode os.FileMode) (vfs.File, error) {
-	if filepath.Base(filepath.Dir(name)) == "reserve" {
-		return nil, syscall.ENOSPC
-	}
-	return w.FS.OpenFile(name, flags, mode)
 }
 
 func mustRun(t testing.TB, disk vfs.FS, c Config) (store.Record, Progress) {
@@ -82,34 +49,6 @@ func stream(name string, data []byte) Config {
 	return Config{Name: name, Stream: bytes.NewReader(data)}
 }
 
-func readBack(t testing.TB, disk vfs.FS, name string) ([]byte, error) {
-	s, err := store.Open(disk, "store")
-	must.Pass(t, err)
-	defer s.Close()
-	r, err := s.Image(name)
-	if err != nil {
-		return nil, err
-	}
-	data := make([]byte, r.Size)
-	return data, index.New(s, r.Digest, r.Size).Walk(t.Context(), piece.Bulk, nil, func(e index.Entry) error {
-		stored, err := s.Read(e.Ref.Name)
-		must.Pass(t, err)
-		plain, err := piece.Decode(nil, stored)
-		if len(plain) != int(e.Length) || len(stored) != int(e.Ref.Size) {
-			t.Fatalf("%+v has %d plain and %d stored bytes", e, len(plain), len(stored))
-		}
-		copy(data[e.Offset:], plain)
-		return err
-	})
-}
-
-func mustHold(t testing.TB, disk vfs.FS, name string, want []byte) {
-	t.Helper()
-	if got, err := readBack(t, disk, name); err != nil || !bytes.Equal(got, want) {
-		t.Fatalf("image %s reads back differently: %v", name, err)
-	}
-}
-
 func TestAnyImageReadsBackAndHasOneDigest(t *testing.T) {
 	lengths := []int{1, 511, 4096, 3 * 4096, 4 * 4096, 70_000, piece.MaxPlain, segmentBytes - 8192, segmentBytes, 2*segmentBytes + 4096}
 	random := rand.New(rand.NewPCG(1, 2))
@@ -119,12 +58,12 @@ func TestAnyImageReadsBackAndHasOneDigest(t *testing.T) {
 			if length := lengths[random.IntN(len(lengths))]; random.IntN(2) == 0 {
 				data = append(data, make([]byte, length)...)
 			} else {
-				data = append(data, content(round*8+part, length)...)
+				data = append(data, imagetest.Content(round*8+part, length)...)
 			}
 		}
 		disk := crashfs.New(1)
-		fromFile, _ := mustRun(t, disk, Config{Name: "a", Path: writeSparse(t, data)})
-		mustHold(t, disk, "a", data)
+		fromFile, _ := mustRun(t, disk, Config{Name: "a", Options: source.Options{Path: imagetest.WriteSparse(t, data)}})
+		imagetest.MustHold(t, disk, "a", data)
 		cores := runtime.GOMAXPROCS(1)
 		fromPipe, _ := mustRun(t, crashfs.New(1), Config{Name: "a", Stream: iotest.HalfReader(bytes.NewReader(data))})
 		runtime.GOMAXPROCS(cores)
@@ -180,10 +119,10 @@ func TestTheDigestIsStable(t *testing.T) {
 }
 
 func TestHolesAreNotRead(t *testing.T) {
-	path := writeSparse(t, content(1, 5000))
+	path := imagetest.WriteSparse(t, imagetest.Content(1, 5000))
 	must.Pass(t, os.Truncate(path, 1<<40))
 	segments := 0
-	r, _ := mustRun(t, crashfs.New(1), Config{Name: "a", Path: path, Progress: func(Progress) { segments++ }})
+	r, _ := mustRun(t, crashfs.New(1), Config{Name: "a", Options: source.Options{Path: path}, Progress: func(Progress) { segments++ }})
 	if r.Size != 1<<40 || segments > 4 {
 		t.Fatalf("%d bytes took %d steps", r.Size, segments)
 	}
@@ -209,7 +148,7 @@ func (s slowStart) Add(name piece.Name, stored []byte, content store.Content) er
 func TestASlowSegmentHoldsUpNoOthers(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	disk, data := crashfs.New(1), make([]byte, (waitingSegments+6)*segmentBytes)
-	first, last := content(1, piece.BlockSize), content(2, piece.BlockSize)
+	first, last := imagetest.Content(1, piece.BlockSize), imagetest.Content(2, piece.BlockSize)
 	copy(data, first)
 	copy(data[len(data)-len(last):], last)
 	c := stream("a", data)
@@ -219,16 +158,16 @@ func TestASlowSegmentHoldsUpNoOthers(t *testing.T) {
 	}
 	_, err := Run(t.Context(), c)
 	must.Pass(t, err)
-	mustHold(t, disk, "a", data)
+	imagetest.MustHold(t, disk, "a", data)
 }
 
 func TestTheNextReleaseReusesMovedContent(t *testing.T) {
-	disk, first := crashfs.New(1), content(1, 8<<20)
-	next := slices.Concat(first[:1<<20], content(2, 3*4096), first[1<<20:])
+	disk, first := crashfs.New(1), imagetest.Content(1, 8<<20)
+	next := slices.Concat(first[:1<<20], imagetest.Content(2, 3*4096), first[1<<20:])
 	a, _ := mustRun(t, disk, stream("a", first))
-	other, _ := mustRun(t, disk, stream("other", slices.Concat(first[:1<<20], content(3, 1<<20))))
+	other, _ := mustRun(t, disk, stream("other", slices.Concat(first[:1<<20], imagetest.Content(3, 1<<20))))
 	b, progress := mustRun(t, disk, stream("b", next))
-	mustHold(t, disk, "b", next)
+	imagetest.MustHold(t, disk, "b", next)
 	if b.Parent != a.Digest || progress.Known < progress.Data*95/100 {
 		t.Fatalf("parent %s; %+v", b.Parent, progress)
 	}
@@ -254,11 +193,11 @@ func damageFirstPiece(t *testing.T, disk vfs.FS) {
 }
 
 func TestDamagedPiecesAreNotReused(t *testing.T) {
-	disk, data := crashfs.New(1), content(1, 1<<20)
+	disk, data := crashfs.New(1), imagetest.Content(1, 1<<20)
 	mustRun(t, disk, stream("a", data))
 	damageFirstPiece(t, disk)
 	mustRun(t, disk, stream("b", data))
-	mustHold(t, disk, "b", data)
+	imagetest.MustHold(t, disk, "b", data)
 }
 
 func TestPublishingAgainRepairsDamagedPiecesInTheirOwnCodec(t *testing.T) {
@@ -268,13 +207,13 @@ func TestPublishingAgainRepairsDamagedPiecesInTheirOwnCodec(t *testing.T) {
 		mustRun(t, disk, Config{Name: "a", Stream: bytes.NewReader(data), Codec: codec})
 		damageFirstPiece(t, disk)
 		mustRun(t, disk, stream("a", data))
-		mustHold(t, disk, "a", data)
+		imagetest.MustHold(t, disk, "a", data)
 	}
 }
 
 func TestFailuresLeaveNothingHalfMade(t *testing.T) {
-	data, other := content(1, 3<<20), content(2, 3<<20)
-	path := writeSparse(t, data)
+	data, other := imagetest.Content(1, 3<<20), imagetest.Content(2, 3<<20)
+	path := imagetest.WriteSparse(t, data)
 	broken := func(err error) io.Reader { return io.MultiReader(bytes.NewReader(data), iotest.ErrReader(err)) }
 	disk := crashfs.New(1)
 	mustRun(t, disk, stream("taken", other))
@@ -287,51 +226,51 @@ func TestFailuresLeaveNothingHalfMade(t *testing.T) {
 		Config
 		want string
 	}{
-		{Config{Name: "taken", Path: path}, "already names other bytes"},
-		{Config{Name: "../a", Path: path}, "not an image name"},
-		{Config{Name: "a", Path: path, Parent: "nobody"}, "parent: image nobody: not found"},
-		{Config{Name: "a", Path: path, SHA256: &piece.Name{1}}, "has SHA-256 " + piece.Sum(data).String()},
-		{Config{Name: "a", Stream: bytes.NewReader(data), SHA256: &piece.Name{1}}, "has SHA-256 " + piece.Sum(data).String()},
+		{Config{Name: "taken", Options: source.Options{Path: path}}, "already names other bytes"},
+		{Config{Name: "../a", Options: source.Options{Path: path}}, "not an image name"},
+		{Config{Name: "a", Options: source.Options{Path: path}, Parent: "nobody"}, "parent: image nobody: not found"},
+		{Config{Name: "a", Options: source.Options{Path: path, SHA256: &piece.Name{1}}}, "has SHA-256 " + piece.Sum(data).String()},
+		{Config{Name: "a", Stream: bytes.NewReader(data), Options: source.Options{SHA256: &piece.Name{1}}}, "has SHA-256 " + piece.Sum(data).String()},
 		{Config{Name: "a", Stream: broken(io.ErrUnexpectedEOF)}, "unexpected EOF"},
-		{Config{Name: "a", Path: path, Progress: func(Progress) { _ = os.Truncate(path, 4<<20) }}, "changed while"},
+		{Config{Name: "a", Options: source.Options{Path: path}, Progress: func(Progress) { _ = os.Truncate(path, 4<<20) }}, "changed while"},
 	} {
 		_, _, err := run(ctx, disk, c.Config)
-		if mustSay(t, err, c.want); disk.Used() != used {
+		if imagetest.MustSay(t, err, c.want); disk.Used() != used {
 			t.Fatalf("%q left %d bytes", c.want, disk.Used()-used)
 		}
 	}
 	_, _, err := run(ctx, disk, Config{Name: "a", Stream: io.MultiReader(bytes.NewReader(data), stalled), Progress: func(Progress) { interrupt() }})
-	mustSay(t, err, "canceled")
+	imagetest.MustSay(t, err, "canceled")
 	if records, staged := must.Get(disk.ReadDir("store/images")), must.Get(disk.ReadDir("store/incoming")); len(records) != 1 || len(staged) > 0 {
 		t.Fatalf("an interruption, which keeps only whole packs, left %v and %v", records, staged)
 	}
-	mustRun(t, disk, Config{Name: "a", Path: writeSparse(t, data), SHA256: new(piece.Sum(data))})
-	mustRun(t, disk, Config{Name: "a", Stream: bytes.NewReader(data), SHA256: new(piece.Sum(data))})
+	mustRun(t, disk, Config{Name: "a", Options: source.Options{Path: imagetest.WriteSparse(t, data), SHA256: new(piece.Sum(data))}})
+	mustRun(t, disk, Config{Name: "a", Stream: bytes.NewReader(data), Options: source.Options{SHA256: new(piece.Sum(data))}})
 }
 
 func TestPublishCanBeRepeatedAfterACrashAtEveryStep(t *testing.T) {
 	t.Parallel()
-	data := content(1, 150_000)
+	data := imagetest.Content(1, 150_000)
 	attempt := func(disk *crashfs.FS) {
 		_, _, err := run(t.Context(), disk, stream("a", data))
 		after := disk.Crash()
-		if _, readErr := readBack(t, after, "a"); err == nil || !errors.Is(readErr, store.ErrNotFound) {
-			mustHold(t, after, "a", data)
+		if _, readErr := imagetest.ReadBack(t, after, "a"); err == nil || !errors.Is(readErr, store.ErrNotFound) {
+			imagetest.MustHold(t, after, "a", data)
 		}
 		mustRun(t, after, stream("a", data))
-		mustHold(t, after.Crash(), "a", data)
+		imagetest.MustHold(t, after.Crash(), "a", data)
 	}
 	crashfs.New(1).CrashEach(attempt)
 	crashfs.New(2).FailEach(syscall.EIO, attempt)
 }
 
 func TestANamedPipe(t *testing.T) {
-	path, data := filepath.Join(t.TempDir(), "pipe"), content(1, 3<<20+17)
+	path, data := filepath.Join(t.TempDir(), "pipe"), imagetest.Content(1, 3<<20+17)
 	must.Pass(t, syscall.Mkfifo(path, 0o600))
 	written := make(chan error)
 	go func() { written <- os.WriteFile(path, data, 0) }()
 	disk := crashfs.New(1)
-	mustRun(t, disk, Config{Name: "a", Path: path, Size: int64(len(data))})
+	mustRun(t, disk, Config{Name: "a", Options: source.Options{Path: path, Size: int64(len(data))}})
 	must.Pass(t, <-written)
-	mustHold(t, disk, "a", data)
+	imagetest.MustHold(t, disk, "a", data)
 }

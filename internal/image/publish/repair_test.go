@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
@@ -13,16 +11,9 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/platform/vfs"
+	"swarmboot/test/imagetest"
 	"swarmboot/test/must"
 )
-
-// prose is text that each codec compresses in its own way.
-func prose(seed uint64, size int) (text []byte) {
-	for random := rand.New(rand.NewPCG(seed, 0)); len(text) < size; {
-		text = fmt.Append(text, random.IntN(1000), " and ")
-	}
-	return text[:size]
-}
 
 func publishText(t *testing.T, c Config, text []byte) error {
 	c.Stream = bytes.NewReader(text)
@@ -33,7 +24,7 @@ func publishText(t *testing.T, c Config, text []byte) error {
 func TestARepairUsesTheCodecThatTheImageHad(t *testing.T) {
 	t.Parallel()
 	for _, codecs := range [][2]piece.Codec{{piece.LZ4, 0}, {piece.ZstdSmall, piece.LZ4}} {
-		dir, text := t.TempDir(), prose(1, 256<<10)
+		dir, text := t.TempDir(), imagetest.Prose(1, 256<<10)
 		must.Pass(t, publishText(t, Config{Store: dir, Name: "rc", Codec: codecs[0]}, text), os.RemoveAll(filepath.Join(dir, "packs")))
 		must.Pass(t, publishText(t, Config{Store: dir, Name: "rc", Codec: codecs[1]}, text))
 	}
@@ -41,7 +32,7 @@ func TestARepairUsesTheCodecThatTheImageHad(t *testing.T) {
 
 func TestALostIndexIsNotTakenForOtherBytes(t *testing.T) {
 	t.Parallel()
-	dir, text := t.TempDir(), prose(1, 512<<10)
+	dir, text := t.TempDir(), imagetest.Prose(1, 512<<10)
 	must.Pass(t, publishText(t, Config{Store: dir, Name: "rc1", Codec: piece.LZ4}, text[:256<<10]), publishText(t, Config{Store: dir, Name: "rc2"}, text))
 	must.Pass(t, os.RemoveAll(filepath.Join(dir, "packs")))
 	if err := publishText(t, Config{Store: dir, Name: "rc2"}, text); !errors.As(err, new(unsureError)) {
@@ -54,13 +45,13 @@ func TestARepeatNeedsNoParent(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	next := Config{Store: dir, Name: "rc2", Parent: "rc1"}
-	must.Pass(t, publishText(t, Config{Store: dir, Name: "rc1"}, prose(1, 8192)), publishText(t, next, prose(2, 8192)))
-	must.Pass(t, must.Get(store.Open(vfs.OS, dir)).Remove("rc1"), publishText(t, next, prose(2, 8192)))
+	must.Pass(t, publishText(t, Config{Store: dir, Name: "rc1"}, imagetest.Prose(1, 8192)), publishText(t, next, imagetest.Prose(2, 8192)))
+	must.Pass(t, must.Get(store.Open(vfs.OS, dir)).Remove("rc1"), publishText(t, next, imagetest.Prose(2, 8192)))
 }
 
 func TestAnInterruptedPublishKeepsItsPieces(t *testing.T) {
 	t.Parallel()
-	dir, text := t.TempDir(), prose(1, 256<<10)
+	dir, text := t.TempDir(), imagetest.Prose(1, 256<<10)
 	ctx, interrupt := context.WithCancel(t.Context())
 	defer interrupt()
 	var last Progress
@@ -77,7 +68,7 @@ func TestAnInterruptedPublishKeepsItsPieces(t *testing.T) {
 func TestAStoreHasItsReserveBeforeItHasAnOrigin(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	must.Pass(t, publishText(t, Config{Store: dir, Name: "rc"}, prose(1, 8192)))
+	must.Pass(t, publishText(t, Config{Store: dir, Name: "rc"}, imagetest.Prose(1, 8192)))
 	if len(must.Get(os.ReadDir(filepath.Join(dir, "reserve")))) == 0 {
 		t.Error("it has none")
 	}

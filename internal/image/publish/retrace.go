@@ -9,6 +9,7 @@ import (
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
+	"swarmboot/internal/platform/streams"
 )
 
 // A commit is cut where its guest wrote, so cutting the same bytes anew gives another digest. To repair such an image, this file
@@ -66,10 +67,10 @@ func (r *retracer) take(ctx context.Context, e index.Entry) error {
 func (r *retracer) next(ctx context.Context, length int64) ([]byte, error) {
 	p, at := r.held[len(r.held):][:length], r.progress.Done
 	r.progress.Done += length
-	if r.in.stream == nil {
+	if r.in.Stream == nil {
 		return p, cmp.Or(ctx.Err(), r.in.read(p, at))
 	}
-	n, _, err := r.in.readStream(ctx, p)
+	n, _, err := r.in.ReadStream(ctx, p)
 	if err == nil && n < len(p) {
 		err = store.Taken(r.maker.bound)
 	}
@@ -79,15 +80,15 @@ func (r *retracer) next(ctx context.Context, length int64) ([]byte, error) {
 // passHole fails unless the input has only zeros up to an offset.
 func (r *retracer) passHole(ctx context.Context, end int64) error {
 	for {
-		if r.in.stream == nil && r.progress.Done < end {
-			r.progress.Done = min(end, r.in.disk.nextData(r.progress.Done))
+		if r.in.Stream == nil && r.progress.Done < end {
+			r.progress.Done = min(end, r.in.Disk.NextData(r.progress.Done))
 		}
 		if r.progress.Done == end {
 			return nil
 		}
 		if p, err := r.next(ctx, min(segmentBytes, end-r.progress.Done)); err != nil {
 			return err
-		} else if !isZero(p) {
+		} else if !streams.IsZero(p) {
 			return store.Taken(r.maker.bound)
 		}
 	}
@@ -98,8 +99,8 @@ func (r *retracer) end(ctx context.Context, size int64) error {
 	if err := r.passHole(ctx, size); err != nil {
 		return err
 	}
-	if r.in.stream != nil {
-		if n, _, err := r.in.readStream(ctx, make([]byte, 1)); err != nil || n > 0 {
+	if r.in.Stream != nil {
+		if n, _, err := r.in.ReadStream(ctx, make([]byte, 1)); err != nil || n > 0 {
 			return cmp.Or(err, store.Taken(r.maker.bound))
 		}
 	}

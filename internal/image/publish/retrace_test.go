@@ -6,18 +6,20 @@ import (
 	"testing"
 
 	"swarmboot/internal/image/index"
+	"swarmboot/internal/image/source"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/imagetest"
 )
 
 func TestOnlyItsOwnBytesRepairACommit(t *testing.T) {
-	data := slices.Concat(content(1, 2<<20), make([]byte, 3<<20), content(2, 1<<20), make([]byte, 1<<20))
+	data := slices.Concat(imagetest.Content(1, 2<<20), make([]byte, 3<<20), imagetest.Content(2, 1<<20), make([]byte, 1<<20))
 	file := func(name string, data []byte) Config {
-		return Config{Name: name, Path: writeSparse(t, data), ForceRaw: true}
+		return Config{Name: name, Options: source.Options{Path: imagetest.WriteSparse(t, data), ForceRaw: true}}
 	}
 	for _, source := range []func(string, []byte) Config{stream, file} {
 		disk := crashfs.New(1)
-		want, _ := mustRun(t, disk, Config{Name: "commit", Patch: &Patch{Size: int64(len(data)), Read: sparseDisk(data).read, Confirm: func() error { return nil },
+		want, _ := mustRun(t, disk, Config{Name: "commit", Patch: &Patch{Size: int64(len(data)), Read: sparseDisk(data).Read, Confirm: func() error { return nil },
 			Data: []index.Range{{Length: 8192}, {Offset: 8192, Length: 6<<20 - 8192}}}})
 		others := [][]byte{data[:len(data)-512], slices.Concat(data, make([]byte, 512))}
 		for _, at := range []int{0, 4 << 20, 5 << 20, len(data) - 1} {
@@ -34,6 +36,6 @@ func TestOnlyItsOwnBytesRepairACommit(t *testing.T) {
 		if got, _ := mustRun(t, disk, source("commit", data)); got.Digest != want.Digest {
 			t.Errorf("the repair gave %s, and not %s", got.Digest, want.Digest)
 		}
-		mustHold(t, disk, "commit", data)
+		imagetest.MustHold(t, disk, "commit", data)
 	}
 }

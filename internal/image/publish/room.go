@@ -54,14 +54,11 @@ type room struct {
 func newRoom(in *input) *room {
 	cores := runtime.GOMAXPROCS(0)
 	held := 2*cores + waitingSegments
-	if in.size >= 0 {
-		held = min(held, int(in.size/segmentBytes)+1)
+	if in.Size >= 0 {
+		held = min(held, int(in.Size/segmentBytes)+1)
 	}
 	r := &room{windows: make(chan []byte, held), skimmed: make(chan struct{}, maxSkimmed), cores: make(chan struct{}, max(cores, leastCores))}
-	switch in.disk.(type) {
-	case *rawFile, *mappedDisk:
-		r.rereadable = true
-	}
+	r.rereadable = in.rereadable
 	r.held, r.unmade = semaphore.NewWeighted(int64(held)*windowBytes), held
 	r.makeWindows(firstWindows)
 	return r
@@ -91,7 +88,7 @@ func (r *room) enter(ctx context.Context, s *segment, wanted int64) (most int, e
 		return 0, err
 	}
 	// Segments shrink towards the end, so that the cores finish together.
-	return int(min(skimBytes, 1+(s.in.size-s.offset)/int64(4*cap(r.cores)))), nil
+	return int(min(skimBytes, 1+(s.in.Size-s.offset)/int64(4*cap(r.cores)))), nil
 }
 
 // takeWindow counts bytes and not segments. A delta has thousands of short ones, and each waits for several round trips.

@@ -2,7 +2,6 @@ package publish
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 
@@ -10,6 +9,7 @@ import (
 
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/source"
 	"swarmboot/internal/image/store"
 )
 
@@ -54,19 +54,12 @@ func (s *segment) end() int64 { return s.offset + int64(s.length) }
 
 func (s *segment) data() []byte { return s.window[piece.MaxPlain:][:s.length-s.seamBytes] }
 
-func (in *input) read(p []byte, off int64) error {
-	if err := in.disk.read(p, off); err != nil {
-		return fmt.Errorf("reading %s: %w", in.name, err)
-	}
-	return nil
-}
-
 func (s *segment) read() (err error) {
 	s.marks = make([]mark, 0, s.length/piece.BlockSize+1)
 	switch {
 	case s.window == nil:
 		err = s.skim()
-	case s.in.stream == nil && s.length > 0: // A reader may answer an empty read at its end with io.EOF.
+	case s.in.Stream == nil && s.length > 0: // A reader may answer an empty read at its end with io.EOF.
 		err = s.in.read(s.data(), s.offset)
 	}
 	if err != nil {
@@ -160,7 +153,7 @@ func (p cutPiece) load(space *scratch) ([]byte, error) {
 func (p cutPiece) plain(space *scratch) ([]byte, error) {
 	plain, err := p.load(space)
 	if err == nil && p.held == nil && store.Describe(plain) != p.content {
-		return nil, changed(p.in.name)
+		return nil, source.Changed(p.in.Name)
 	}
 	return plain, err
 }

@@ -11,8 +11,10 @@ import (
 	"pgregory.net/rapid"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/source"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/imagetest"
 	"swarmboot/test/must"
 )
 
@@ -22,16 +24,16 @@ type memoryDisk struct {
 	cost int
 }
 
-func (d *memoryDisk) nextData(off int64) int64 { return off }
+func (d *memoryDisk) NextData(off int64) int64 { return off }
 
-func (d *memoryDisk) read(p []byte, off int64) error {
+func (d *memoryDisk) Read(p []byte, off int64) error {
 	d.cost += copy(p, d.data[off:][:len(p)])
 	return nil
 }
 
 // describeAll cuts a disk into segments, which next gives a length and says whether to hold.
 func describeAll(t testing.TB, disk *memoryDisk, next func() (length int, hold bool)) (all []cutPiece) {
-	in, space := &input{disk: disk}, new(scratch)
+	in, space := &input{Input: source.Of("", disk, int64(len(disk.data)), nil)}, new(scratch)
 	var left leftover
 	for offset := 0; offset < len(disk.data); {
 		length, hold := next()
@@ -58,7 +60,7 @@ func describeAll(t testing.TB, disk *memoryDisk, next func() (length int, hold b
 }
 
 func TestHeldAndSkimmedSegmentsInAnyOrderGiveTheSamePieces(t *testing.T) {
-	varied := content(1, 1<<20)
+	varied := imagetest.Content(1, 1<<20)
 	rapid.Check(t, func(r *rapid.T) {
 		disk := new(memoryDisk)
 		for range rapid.IntRange(1, 5).Draw(r, "runs") {
@@ -85,7 +87,7 @@ func TestHeldAndSkimmedSegmentsInAnyOrderGiveTheSamePieces(t *testing.T) {
 }
 
 func TestSkimmingGuessesNearlyEveryPiece(t *testing.T) {
-	disk := &memoryDisk{data: content(1, 16<<20)}
+	disk := &memoryDisk{data: imagetest.Content(1, 16<<20)}
 	describeAll(t, disk, func() (int, bool) { return 4 << 20, false })
 	if extra := disk.cost - 2*len(disk.data); extra > len(disk.data)/5 { // the test itself reads each piece again
 		t.Fatalf("%d bytes were read a second time to be hashed", extra)
@@ -104,15 +106,15 @@ func (b beforeFind) Find(contents ...store.Content) []store.Found {
 }
 
 func TestAFileThatChangesAfterItsHashingIsRefusedEvenIfItsTimeStays(t *testing.T) {
-	path := writeSparse(t, content(1, 1<<20))
+	path := imagetest.WriteSparse(t, imagetest.Content(1, 1<<20))
 	before, err := os.Stat(path)
 	must.Pass(t, err)
 	overwrite := func() {
-		if os.WriteFile(path, content(2, 1<<20), 0o600) != nil || os.Chtimes(path, before.ModTime(), before.ModTime()) != nil {
+		if os.WriteFile(path, imagetest.Content(2, 1<<20), 0o600) != nil || os.Chtimes(path, before.ModTime(), before.ModTime()) != nil {
 			t.Error("cannot change the file")
 		}
 	}
-	_, err = Run(t.Context(), Config{Name: "a", Path: path, To: func(ctx context.Context) (Destination, error) {
+	_, err = Run(t.Context(), Config{Name: "a", Options: source.Options{Path: path}, To: func(ctx context.Context) (Destination, error) {
 		to, err := ToStore(ctx, crashfs.New(1), "store")
 		return beforeFind{to, overwrite}, err
 	}})

@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"swarmboot/internal/image/publish"
+	"swarmboot/internal/image/source"
 	"swarmboot/internal/lab/storm"
 	"swarmboot/internal/lab/synth"
 	"swarmboot/internal/lab/workload"
@@ -56,7 +56,7 @@ func open(ctx context.Context, ref *string) (_ synth.Source, err error) {
 	if info, err := os.Stat(*ref); err == nil && !info.Mode().IsRegular() {
 		return nil, fmt.Errorf("%s is not a file", *ref)
 	}
-	disk, err := publish.OpenDisk(ctx, publish.Config{Path: *ref})
+	disk, err := source.OpenDisk(ctx, source.Options{Path: *ref})
 	if err != nil {
 		return nil, fmt.Errorf("a plain publish refuses this image: %w", err)
 	}
