@@ -97,6 +97,9 @@ func (j *journal) OpenFile(path string, flag int, perm fs.FileMode) (vfs.File, e
 	return f, nil
 }
 
+// Birth is unknown, since Disk.Ended makes every file anew, and a restart would otherwise look like a copy.
+func (j *journal) Birth(string) (vfs.Birth, error) { return 0, nil }
+
 func (j *journal) MkdirAll(path string, perm fs.FileMode) error {
 	return j.do(&step{Kind: crashfs.Mkdir, Path: path, Perm: perm}, func() error { return j.FS.MkdirAll(path, perm) })
 }
