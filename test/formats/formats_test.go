@@ -19,6 +19,7 @@ import (
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/node"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/node/records"
 	"swarmboot/internal/origin"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
@@ -33,7 +34,19 @@ func copyOf(t *testing.T, fixture string) string {
 	dir := must.Get(os.MkdirTemp("", "formats"))
 	t.Cleanup(func() { must.Do(os.RemoveAll(dir)) })
 	must.Do(os.CopyFS(dir, os.DirFS(filepath.Join("testdata", fixture))))
+	for _, old := range must.Get(filepath.Glob(filepath.Join(dir, "node/vms/*/overlay/stamp *"))) {
+		adoptStamp(t, filepath.Dir(old))
+	}
 	return dir
+}
+
+// adoptStamp lets an overlay's copy pass for the original. A node turns away the clients that are older than a copy, as this process is.
+func adoptStamp(t *testing.T, overlay string) {
+	stamp := must.Get(records.FindStamp(overlay))
+	if !stamp.Copied {
+		t.Errorf("the stamp in %s does not show that this is a copy", overlay)
+	}
+	must.Do(stamp.Renew())
 }
 
 // startOrigin runs an origin on a fixture's store.
