@@ -16,6 +16,10 @@ import (
 	"swarmboot/internal/platform/retry"
 )
 
+// errOldCommand refuses a request that lacks what every command has sent since 0.6.0. The releases before and after that have one
+// originapi.Version, so nothing else tells them apart.
+var errOldCommand = serve.Refused("this command is older than 0.6.0, and skips a check that the farm needs: upgrade it")
+
 func (o *Origin) identify(_ *http.Request, purpose originapi.Purpose) (originapi.Identity, error) {
 	if purpose.Freeing {
 		o.farm.freeingUntil.Store(new(time.Now().Add(freeingTime)))
@@ -65,6 +69,10 @@ func (o *Origin) change(r *http.Request, asked catalog.Command) (catalog.Outcome
 		release, err = o.prepareTagging(ctx, *command.Tag)
 	case command.Remove != nil:
 		o.prepareRemoval(ctx, command.Remove)
+	case command.Retire != nil && command.Retire.Now.IsZero(): // it would remove the images that clients read
+		err = errOldCommand
+	case command.Sweep != nil: // A client may have taken its hold again since the roll.
+		command.Sweep.Reading = append(command.Sweep.Reading, originapi.Reading(o.holds.readers(), command.Sweep.Grace)...)
 	case command.Pardon: // A host may bring back the revocation of the caller's key, which ends the request.
 		o.awaitHosts(ctx)
 		err = ctx.Err()

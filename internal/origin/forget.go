@@ -53,6 +53,8 @@ func (o *Origin) forget(r *http.Request, gone originapi.Forgetting) (was origina
 	if !was.Origin {
 		was.Host = o.fleet.Unlist(gone.Addr)
 		return was, nil
+	} else if !gone.Checked {
+		return was, errOldCommand
 	}
 	err = o.forgetMember(r.Context(), gone)
 	was.HistoryLost = o.catalog.CheckHistory() != nil

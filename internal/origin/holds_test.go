@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/origin/serve"
@@ -112,4 +113,17 @@ func TestAReadersKeyKeepsOnlySoManyNamesFromRetention(t *testing.T) {
 	if named := slices.DeleteFunc(h.readers(), func(r originapi.Reader) bool { return r.DataOnly }); len(named) != maxNamedHolds {
 		t.Errorf("it keeps %d names", len(named))
 	}
+}
+
+func TestASweepThatListsNoHoldsFreesNoHeldImage(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		s, record := r.origins[0], r.publish("rc", tinyImage)
+		must.Get(s.holds.take(serve.Caller{}, record, s.isRemoved))(false)
+		must.Pass(t, r.remove("rc"))
+		sweep := catalog.Sweep{Removals: 1, Runs: []string{s.farm.run}, Grace: catalog.DefaultGrace}
+		if swept := must.Get(s.change(s.holdLease(t.Context()), catalog.Command{Sweep: &sweep})).Swept; !slices.Equal(swept.Read, []string{"rc"}) {
+			t.Errorf("the sweep did %+v", swept)
+		}
+	})
 }

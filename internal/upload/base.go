@@ -21,9 +21,7 @@ func (u *Upload) BuildOn(ctx context.Context, name string) (store.Record, error)
 		<-u.ctx.Done()
 		release()
 	})
-	if errors.Is(err, originapi.ErrRefused) { // an origin has yet to be upgraded
-		return named, unnamed
-	} else if err != nil {
+	if err != nil {
 		return base, err
 	}
 	u.base = cmp.Or(u.base, name)

@@ -42,7 +42,7 @@ func (u *Upload) firstBinding(r store.Record) catalog.Binding {
 	if u.staged {
 		b.Rereaders = cmp.Or(u.least, u.remaining().Copies())
 	}
-	if u.staged && !u.warms { // origins of 0.5.0 understand this form too
+	if u.staged && !u.warms { // a log that has yet to leave the rules of 0.5.0 keeps only this form
 		b.Tags, b.Later = u.tags, nil
 	}
 	return b

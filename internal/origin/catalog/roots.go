@@ -66,7 +66,7 @@ func (t Tag) waysBack(count int) (images []string) {
 }
 
 // Readable returns an image that a client may begin to read: a live one, or the base of the unfinished publish that it names.
-// To a client that has begun, it gives even a freed image, since a sweep of 0.5.0 knows of no holds, and the store then keeps the data.
+// To a client that has begun, it gives even a freed image, since a sweep may have missed its hold, and the store then keeps the data.
 func (c *Catalog) Readable(name, publishing string, begun bool) (store.Record, error) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()

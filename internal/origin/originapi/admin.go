@@ -35,6 +35,8 @@ type Forgetting struct {
 	Force bool   `json:"force,omitempty"` // the operator's word that the members which do not answer are off
 	// Running has the members that have answered the command.
 	Running []string `json:"running,omitempty"`
+	// Checked means that every origin has just been asked PathMayForget. No member is forgotten without it.
+	Checked bool `json:"checked,omitempty"`
 }
 
 // Forgotten says what the origins knew an address as.

@@ -44,7 +44,7 @@ var statuses = []struct {
 	{http.StatusBadRequest, ErrRefused},
 }
 
-// ErrOtherRelease matches the ErrRefused of an origin with another Version.
+// ErrOtherRelease matches the ErrRefused of an origin that has another Version, or does not know a request.
 var ErrOtherRelease = errors.New("the origin is of another release")
 
 type errorBody struct {
@@ -61,9 +61,15 @@ type RemoteError struct {
 func (e RemoteError) Error() string { return e.message }
 func (e RemoteError) Unwrap() error { return e.kind }
 
-// Is goes by words that every release has used, since that refusal has no status of its own.
+// These are the words in which every release has refused another's request. Those refusals have no status of their own.
+const (
+	otherVersion   = "of the control protocol, and this program version"
+	unknownRequest = "this origin does not know the request"
+)
+
+// Is tells ErrOtherRelease.
 func (e RemoteError) Is(target error) bool {
-	return target == ErrOtherRelease && strings.Contains(e.message, "of the control protocol, and this program version")
+	return target == ErrOtherRelease && (strings.Contains(e.message, otherVersion) || strings.Contains(e.message, unknownRequest))
 }
 
 // WriteError sends err as an API reply.
@@ -96,6 +102,9 @@ func ReadError(response *http.Response) error {
 		return fmt.Errorf("unexpected reply %q", response.Status)
 	}
 	err := RemoteError{message: body.Error}
+	if strings.Contains(err.message, unknownRequest) {
+		err.message += ", so it is of an older release: upgrade it"
+	}
 	if response.StatusCode == http.StatusServiceUnavailable {
 		return retry.Later(err)
 	}

@@ -76,7 +76,7 @@ func (q Quorum) forget(ctx context.Context, who string, force bool) (all origina
 		all.Host = true
 		_, err = q.change(ctx, catalog.Command{ForgetHosts: gone}, nil)
 	}
-	forgetting := originapi.Forgetting{Addr: who, Force: force}
+	forgetting := originapi.Forgetting{Addr: who, Force: force, Checked: true}
 	if err == nil {
 		err = q.mayForget(ctx, forgetting)
 	}

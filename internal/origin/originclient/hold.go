@@ -29,7 +29,6 @@ type holding struct {
 }
 
 // Hold keeps an image from gc until release. It returns once one origin has granted that, since gc asks them all.
-// It fails with ErrRefused if one is of a release that has no holds. It then asks on until release, since that may be upgraded.
 func (c *Client) Hold(ctx context.Context, hold originapi.Hold) (_ store.Record, release func(), _ error) {
 	requests, abandon := context.WithCancel(c.life)
 	h := &holding{Hold: hold, client: c, done: make(chan struct{}), answers: make(chan outcome[store.Record], len(c.origins))}
@@ -44,7 +43,7 @@ func (c *Client) Hold(ctx context.Context, hold originapi.Hold) (_ store.Record,
 		all.Wait()
 	})
 	record, err := h.await(ctx)
-	if err == nil || errors.Is(err, originapi.ErrRefused) {
+	if err == nil {
 		h.begun.Store(true)
 	} else {
 		release()
@@ -52,14 +51,14 @@ func (c *Client) Hold(ctx context.Context, hold originapi.Hold) (_ store.Record,
 	return record, release, err
 }
 
-// await returns the first grant, verdict or refusal.
+// await returns the first grant or verdict.
 func (h *holding) await(ctx context.Context) (_ store.Record, failures error) {
 	ctx, cancel := briefly(ctx)
 	defer cancel()
 	for range h.client.origins {
 		select {
 		case answer := <-h.answers:
-			if answer.err == nil || isVerdict(answer.err) || errors.Is(answer.err, originapi.ErrRefused) {
+			if answer.err == nil || isVerdict(answer.err) {
 				return answer.reply, answer.err
 			}
 			failures = errors.Join(failures, answer.err)
@@ -128,11 +127,8 @@ func (h *holding) request(ctx context.Context, origin string, granted func(store
 	return err
 }
 
-// HoldResolved is Hold for an image that Resolve has just given. Origins that have no holds are no reason to do without the image.
+// HoldResolved is Hold for an image that Resolve has just given.
 func (c *Client) HoldResolved(ctx context.Context, image Image) (release func(), _ error) {
 	_, release, err := c.Hold(ctx, originapi.Hold{Name: image.Name})
-	if errors.Is(err, originapi.ErrRefused) {
-		return release, nil
-	}
 	return release, image.explainRemoval(err)
 }

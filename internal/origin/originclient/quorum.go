@@ -131,7 +131,7 @@ func (q Quorum) meet(ctx context.Context, occasion originapi.Occasion) (Meeting,
 		}
 		first := slices.Min(slices.Collect(maps.Keys(summaries)))
 		m := Meeting{summaries[first], first}
-		err = q.checkMembers(ctx, m)
+		err = cmp.Or(q.checkReleases(m), q.checkMembers(ctx, m))
 		if !errors.Is(err, errStranger) || time.Since(began) > joinTimeout || !retry.Sleep(ctx, 50*time.Millisecond) {
 			return m, err
 		}
@@ -142,6 +142,16 @@ func (q Quorum) meet(ctx context.Context, occasion originapi.Occasion) (Meeting,
 			}
 		}
 	}
+}
+
+// checkReleases fails if an origin is older than 0.6.0. Its farm's log then has no format, and it does not count the farm's origins.
+func (q Quorum) checkReleases(m Meeting) error {
+	for _, origin := range q.origins {
+		if who := q.who[origin]; m.Format == 0 && who.Origins == 0 && !who.Waking {
+			return fmt.Errorf("%s: %w, older than 0.6.0, and would ignore part of this command: upgrade it", origin, originapi.ErrOtherRelease)
+		}
+	}
+	return nil
 }
 
 // leadsToMember reports whether an address is a member's, perhaps spelled in another way.

@@ -1,13 +1,17 @@
 package member
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 )
 
 // Refuses fails if a member that knows only some format would apply this log differently. Such a member must not be served.
+// Nor is one that names no format, whatever the log's: it would vouch for a backup's log, and rank logs by other rules.
 func (m *Member) Refuses(format int) error {
-	if needed := m.config.Machine.Format(); format < needed && m.log.exists() {
+	if format == 0 && m.config.Format > 0 {
+		return errors.New("the caller is older than 0.6.0, and cannot share a log with this release: upgrade it")
+	} else if needed := m.config.Machine.Format(); format < needed && m.log.exists() {
 		return fmt.Errorf("the farm's log has format version %d, which the caller does not know: upgrade it", needed)
 	}
 	return nil
@@ -16,7 +20,7 @@ func (m *Member) Refuses(format int) error {
 func (m *Member) formatProblem() error {
 	outdated := func(addr string) bool { return m.links[addr].outdated }
 	if i := slices.IndexFunc(m.order, outdated); i >= 0 {
-		return fmt.Errorf("%s runs an older release than the farm's log needs: upgrade it", m.order[i])
+		return fmt.Errorf("%s runs an older release than this member or the farm's log needs: upgrade it", m.order[i])
 	}
 	return nil
 }
