@@ -35,8 +35,8 @@ func (s exitStatus) Error() string { return fmt.Sprint("exit status ", int(s)) }
 type runCommand struct {
 	VM string `name:"vm" help:"The VM's name (default: a random one)."`
 	diskFlags
-	// KeepOnFailure leaves a failed job's disk to be examined. It is off because the disk must then be synced, which slows the
-	// guest's flushes, and kept disks take space. Turn it on where someone will look at failures. See journal/unsynced-disks.md.
+	// KeepOnFailure leaves a failed job's disk to be examined. It is off because kept disks take space. Turn it on where someone
+	// will look at failures. See journal/disks-that-end.md.
 	KeepOnFailure bool `help:"Keep the disk unless the command exits with 0 of its own accord."`
 	jobCommitFlags
 	standaloneFlags

@@ -136,7 +136,7 @@ func TestTheMemoryBudgetRefusesNewDisksAndKeepsOldOnes(t *testing.T) {
 	}
 }
 
-// The job's disks are unsynced until they are kept, so this passes through every change that a VM's files can have.
+// This passes through every change that a VM's files can have.
 func TestACrashAtAnyStepLeavesAllOfAVMsDisksOrNone(t *testing.T) {
 	f := newFarm(t)
 	c, j := f.newCrashable(), newJob(t)

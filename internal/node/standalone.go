@@ -44,7 +44,7 @@ func StartStandalone(folder string, role keys.Role, config Config) (*Standalone,
 	if err != nil {
 		return nil, err
 	}
-	config.standalone, config.Files = role, vfs.WithoutSyncs(vfs.OS)
+	config.standalone = role
 	err = cmp.Or(os.MkdirAll(filepath.Join(config.Data, datadir.SocketFolder), 0o711), os.Symlink(pieces, filepath.Join(config.Data, "cache")))
 	if err == nil {
 		s.Node, err = Start(config)

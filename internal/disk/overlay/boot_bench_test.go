@@ -17,24 +17,20 @@ const roundTrip = 60 * time.Microsecond
 // BenchmarkBoot replays the writes and flushes of recorded boots at their real pace, and reports how long the guest waited for them.
 func BenchmarkBoot(b *testing.B) {
 	boots := must.Get(filepath.Glob("../../../testdata/boots/traces/*/*"))
-	for _, kind := range []string{"durable", "unsynced"} {
-		b.Run(kind, func(b *testing.B) {
-			waited, before := map[byte]time.Duration{}, usage(b)
-			for i := 0; b.Loop(); i++ {
-				path := b.TempDir()
-				must.Pass(b, Create(vfs.OS, path))
-				d := must.Get(Open(vfs.OS, path, image, Options{Size: benchSize, Unsynced: kind == "unsynced"}))
-				replay(b, d, must.Get(trace.Load(boots[i%len(boots)])), waited)
-				must.Pass(b, d.Close())
-			}
-			after := usage(b)
-			for unit, total := range map[string]float64{
-				"write-ms": waited[trace.Write].Seconds() * 1e3, "flush-ms": waited[trace.Flush].Seconds() * 1e3,
-				"kernel-ms": float64(after.Stime.Nano()-before.Stime.Nano()) / 1e6, "sleeps": float64(after.Nvcsw - before.Nvcsw),
-			} {
-				b.ReportMetric(total/float64(b.N), unit)
-			}
-		})
+	waited, before := map[byte]time.Duration{}, usage(b)
+	for i := 0; b.Loop(); i++ {
+		path := b.TempDir()
+		must.Pass(b, Create(vfs.OS, path))
+		d := must.Get(Open(vfs.OS, path, image, Options{Size: benchSize}))
+		replay(b, d, must.Get(trace.Load(boots[i%len(boots)])), waited)
+		must.Pass(b, d.Close())
+	}
+	after := usage(b)
+	for unit, total := range map[string]float64{
+		"write-ms": waited[trace.Write].Seconds() * 1e3, "flush-ms": waited[trace.Flush].Seconds() * 1e3,
+		"kernel-ms": float64(after.Stime.Nano()-before.Stime.Nano()) / 1e6, "sleeps": float64(after.Nvcsw - before.Nvcsw),
+	} {
+		b.ReportMetric(total/float64(b.N), unit)
 	}
 }
 

@@ -21,7 +21,6 @@
 //
 // # States of an overlay
 //
-//	unsynced  Options.Unsynced is in force: flushes take every step but the device's. MakeDurable makes the overlay normal.
 //	normal    Flushes reach the device.
 //	broken    A sync has failed. Reads go on, but every write and flush fails until the next Open, because the kernel
 //	          may have dropped the pages that it could not write, and a second sync would succeed without them.

@@ -77,7 +77,7 @@ func (d *Disk) syncRecords() error {
 	if err != nil {
 		return d.failedSync(err)
 	}
-	d.worthPadding.Store(d.unsynced == nil && end-durable < d.policy.padding/2 && time.Since(began) >= d.policy.slowSync)
+	d.worthPadding.Store(end-durable < d.policy.padding/2 && time.Since(began) >= d.policy.slowSync)
 	d.durable.Store(end)
 	if grown {
 		d.syncedBefore(head.start)

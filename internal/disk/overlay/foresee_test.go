@@ -10,9 +10,9 @@ import (
 )
 
 // foreseen replays writes and flushes. It counts the syncs that were started for the very next request, those started in vain, and the flushes of something new.
-func foreseen(t *testing.T, ops trace.Trace, unsynced bool) (right, wrong, flushes int) {
+func foreseen(t *testing.T, ops trace.Trace) (right, wrong, flushes int) {
 	disk, p := created(t, 1), make([]byte, 4<<20)
-	d := must.Get(Open(disk, dir, image, Options{Size: benchSize, Unsynced: unsynced}))
+	d := must.Get(Open(disk, dir, image, Options{Size: benchSize}))
 	defer d.Close()
 	d.policy.padding = 0 // it only slows the test
 	started, written := 0, 0
@@ -38,11 +38,8 @@ func foreseen(t *testing.T, ops trace.Trace, unsynced bool) (right, wrong, flush
 func TestMostFlushesOfARealBootAreForeseen(t *testing.T) {
 	t.Parallel()
 	boot := must.Get(trace.Load("../../../testdata/boots/traces/rc2-rebuilt/22.csv.gz"))
-	if right, wrong, flushes := foreseen(t, boot, false); right < flushes*2/3 || wrong > flushes/10 {
+	if right, wrong, flushes := foreseen(t, boot); right < flushes*2/3 || wrong > flushes/10 {
 		t.Errorf("%d of %d flushes were foreseen, and %d guesses were wrong", right, flushes, wrong)
-	}
-	if right, wrong, _ := foreseen(t, boot, true); right+wrong > 0 {
-		t.Errorf("an unsynced overlay sent %d writes to the device", right+wrong)
 	}
 }
 
@@ -54,7 +51,7 @@ func TestAGuestThatFlushesAtRandomIsSeldomGuessedAt(t *testing.T) {
 			ops = append(ops, trace.Op{Kind: trace.Flush})
 		}
 	}
-	if _, wrong, flushes := foreseen(t, ops, false); wrong > flushes/20 {
+	if _, wrong, flushes := foreseen(t, ops); wrong > flushes/20 {
 		t.Errorf("%d wrong guesses for %d flushes", wrong, flushes)
 	}
 }

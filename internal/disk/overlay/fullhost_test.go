@@ -37,9 +37,9 @@ var copyOnWrite = []crashfs.Kind{crashfs.Write, crashfs.Truncate, crashfs.Create
 var roomy = policy{segmentSize: 8 << 10, recordSize: 4 << 10, slack: 1 << 30, pageExtents: pageExtents}
 
 // killedUnflushed returns an overlay of several segments, none of them flushed, and its contents.
-func killedUnflushed(t *testing.T, p policy) (*crashfs.FS, []byte) {
+func killedUnflushed(t *testing.T, neverSynced bool) (*crashfs.FS, []byte) {
 	disk := created(t, 1)
-	d := opened(t, disk, p)
+	d := opened(t, map[bool]vfs.FS{false: disk, true: withoutSyncs{disk}}[neverSynced], roomy)
 	must.Pass(t, d.WriteAt(noise(1, 24<<10), 0))
 	want := contents(t, d)
 	return restart(d, disk, true), want
@@ -50,12 +50,13 @@ func openDurably(disk vfs.FS, p policy) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(d.MakeDurable(), d.Close())
+	return errors.Join(d.Resync(), d.Close())
 }
 
 func TestAFullHostOpensAndKeepsWhatItsDeviceHolds(t *testing.T) {
-	for _, p := range []policy{roomy, withoutSyncs(roomy)} {
-		disk, want := killedUnflushed(t, p)
+	for _, neverSynced := range []bool{false, true} {
+		p := roomy
+		disk, want := killedUnflushed(t, neverSynced)
 		must.Pass(t, openDurably(disk, fillUp(disk, p, copyOnWrite...)))
 		for range 10 {
 			expectSectorsFrom(t, recovered(t, disk.Crash(), roomy), want)
@@ -64,8 +65,9 @@ func TestAFullHostOpensAndKeepsWhatItsDeviceHolds(t *testing.T) {
 }
 
 func TestAFullHostDoesNotTakeMemoryForTheDevice(t *testing.T) {
-	for _, p := range []policy{roomy, withoutSyncs(roomy)} {
-		disk, want := killedUnflushed(t, p)
+	for _, neverSynced := range []bool{false, true} {
+		p := roomy
+		disk, want := killedUnflushed(t, neverSynced)
 		disk.FailWriteBack()
 		p.room = NewRoom(func() (free, size int64, err error) { return 0, 1 << 30, nil })
 		for range 3 { // the first may have heard of the failure, and no other does
@@ -80,7 +82,7 @@ func TestAFullHostDoesNotTakeMemoryForTheDevice(t *testing.T) {
 }
 
 func TestRewritingDoesNotTakeAHostsLastRoom(t *testing.T) {
-	disk, _ := killedUnflushed(t, roomy)
+	disk, _ := killedUnflushed(t, false)
 	p := roomy
 	p.room = NewRoom(func() (free, size int64, err error) { return 0, 1 << 30, nil })
 	disk.SetHook(func(op crashfs.Op) error {
@@ -93,7 +95,7 @@ func TestRewritingDoesNotTakeAHostsLastRoom(t *testing.T) {
 }
 
 func TestAGuestCanTrimWhereNoFileCanBeMade(t *testing.T) {
-	disk, want := killedUnflushed(t, roomy) // its last segment is full
+	disk, want := killedUnflushed(t, false) // its last segment is full
 	d := stepwise(opened(t, disk, fillUp(disk, roomy, crashfs.Create)))
 	defer d.Close()
 	before := disk.Used()

@@ -16,7 +16,6 @@ import (
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
-
 	"golang.org/x/sync/semaphore"
 
 	"swarmboot/internal/platform/vfs"
@@ -45,11 +44,6 @@ type Options struct {
 	// which a full host could not open, flush, trim or free a segment, and never a guest's records. nil = none
 	Reserve func(operation func() error) error
 
-	// Unsynced leaves out every sync until MakeDurable, so a flush waits for no device and a short job's writes never reach one.
-	// It is off because such an overlay must never be opened after a power loss, which only the caller can know of.
-	// Turn it on for a disk that cannot outlive its job. See journal/flushes.md.
-	Unsynced bool
-
 	// InUse says that a client from before this Open may come back, and counts on every write that was acknowledged to it.
 	InUse bool
 
@@ -63,7 +57,6 @@ type Options struct {
 // A read takes only mu and files.mu, so it never waits for a write, a sync or a compaction.
 type Disk struct {
 	fs             vfs.FS
-	device         vfs.FS // fs, but its syncs are always real
 	essential      vfs.FS // fs, drawing on Options.Reserve
 	dir            string
 	base           Base
@@ -85,8 +78,7 @@ type Disk struct {
 	maintaining sync.Mutex // one compaction or checkpoint at a time
 	failure     failure    // of maintenance; changed under maintaining
 
-	syncing      sync.Mutex    // held for a sync; guards unsynced and the writing of the mark
-	unsynced     *vfs.Unsynced // is fs, until every sync that it left out has been made up for
+	syncing      sync.Mutex // held for a sync; guards the writing of the mark
 	mark         vfs.File
 	durable      atomic.Int64 // the log is synced up to here; set under syncing
 	marked       atomic.Int64 // the mark is known to say so, durably, up to here; set under syncing
@@ -115,7 +107,6 @@ type Disk struct {
 
 // Create durably makes an empty overlay in dir, whose parent must exist durably. It can be
 // repeated until the first write; after that it fails with fs.ErrExist.
-// For an overlay that will be opened as Unsynced, disk may be vfs.WithoutSyncs.
 func Create(disk vfs.FS, dir string) error {
 	if err := disk.MkdirAll(dir, 0o700); err != nil {
 		return err
@@ -158,14 +149,14 @@ func random() uint64 {
 // Open recovers the overlay in dir, which must not be open elsewhere. It never reads base.
 func Open(disk vfs.FS, dir string, base Base, o Options) (*Disk, error) {
 	p := newPolicy(o.Limit)
-	p.budget, p.room, p.reserve, p.log, p.unsynced, p.inUse = o.Budget, o.Room, o.Reserve, o.Log, o.Unsynced, o.InUse
+	p.budget, p.room, p.reserve, p.log, p.inUse = o.Budget, o.Room, o.Reserve, o.Log, o.InUse
 	p.watermark = o.Watermark
 	return open(disk, dir, base, o.Size, p)
 }
 
 func open(disk vfs.FS, dir string, base Base, size int64, p policy) (*Disk, error) {
 	d := &Disk{
-		fs: disk, device: disk, dir: dir, base: base, size: cmp.Or(size, base.Size()), baseSize: base.Size(), policy: p, watermark: cmp.Or(p.watermark, new(atomic.Int64)),
+		fs: disk, dir: dir, base: base, size: cmp.Or(size, base.Size()), baseSize: base.Size(), policy: p, watermark: cmp.Or(p.watermark, new(atomic.Int64)),
 		wake: make(chan struct{}, 1), stop: make(chan struct{}), revision: random(), inherited: -1, readers: semaphore.NewWeighted(readersOfOne),
 	}
 	if d.size < d.baseSize || d.size > maxPosition {
@@ -181,10 +172,6 @@ func open(disk vfs.FS, dir string, base Base, size int64, p policy) (*Disk, erro
 		d.policy.reserve = func(operation func() error) error { return operation() }
 	}
 	d.policy.log = cmp.Or(p.log, slog.New(slog.DiscardHandler))
-	if p.unsynced {
-		d.unsynced = vfs.WithoutSyncs(disk)
-		d.fs = d.unsynced
-	}
 	d.essential = vfs.Retrying(d.fs, d.policy.reserve)
 	if disk.HidesMounting(dir) || disk.Boot() == "" {
 		d.writeThrough = true
@@ -228,7 +215,7 @@ func (d *Disk) Close() error {
 	d.appending.Lock()
 	defer d.appending.Unlock()
 	err := d.syncLog()
-	if err == nil && d.unsynced == nil {
+	if err == nil {
 		d.dropReceipts("")
 	}
 	return errors.Join(err, d.release())

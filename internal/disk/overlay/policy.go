@@ -23,7 +23,6 @@ type policy struct {
 	room        *Room
 	reserve     func(func() error) error // nil until open gives it one
 	log         *slog.Logger             // nil until open gives it one
-	unsynced    bool
 	inUse       bool
 	watermark   *atomic.Int64 // may be nil
 	limit       int64         // bytes on disk; 0 = none

@@ -67,21 +67,18 @@ func TestACrashThatWouldGoUnnoticedLosesNoAcknowledgedWrite(t *testing.T) {
 }
 
 func TestAWriteWithNoRoomForItsReceiptIsFlushed(t *testing.T) {
-	for _, unsynced := range []bool{false, true} {
-		disk, h, p := created(t, 1), newHistory(blankDisk()), tiny
-		p.unsynced = unsynced
-		disk.SetHook(func(op crashfs.Op) error {
-			if op.Kind == crashfs.Create && strings.Contains(op.Path, "acknowledged") {
-				return syscall.ENOSPC
-			}
-			return nil
-		})
-		d := stepwise(opened(t, disk, p))
-		defer d.Close()
-		for seed := range uint64(20) {
-			must.Pass(t, h.run(d, seed, 1))
-			expectContents(t, openedForGuest(t, disk.CrashAlone()), h.latest())
+	disk, h := created(t, 1), newHistory(blankDisk())
+	disk.SetHook(func(op crashfs.Op) error {
+		if op.Kind == crashfs.Create && strings.Contains(op.Path, "acknowledged") {
+			return syscall.ENOSPC
 		}
+		return nil
+	})
+	d := stepwise(opened(t, disk, tiny))
+	defer d.Close()
+	for seed := range uint64(20) {
+		must.Pass(t, h.run(d, seed, 1))
+		expectContents(t, openedForGuest(t, disk.CrashAlone()), h.latest())
 	}
 }
 

@@ -229,9 +229,7 @@ func (d *Disk) settle(starts []int64, durable int64) error {
 			break
 		}
 	}
-	if d.unsynced == nil {
-		d.dropReceipts("")
-	}
+	d.dropReceipts("")
 	// This also makes the checkpoint's name durable before the files that it replaces go.
 	if err := d.fs.SyncDir(d.dir); err != nil {
 		return err

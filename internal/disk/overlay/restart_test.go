@@ -13,7 +13,7 @@ import (
 
 func TestOverlaysThatOpenTogetherShareAFewBuffersButNotTheirSyncs(t *testing.T) {
 	const overlays = 3 * recoveryBuffers
-	killed, _ := killedUnflushed(t, roomy)
+	killed, _ := killedUnflushed(t, false)
 	for kind, want := range map[crashfs.Kind]int32{crashfs.Read: recoveryBuffers, crashfs.Write: recoveryBuffers, crashfs.Sync: overlays} {
 		synctest.Test(t, func(t *testing.T) {
 			p, device := roomy, make(chan struct{})

@@ -14,11 +14,11 @@ func (d *Disk) cutTail(head *segment) error {
 	return d.policy.reserve(func() error { return head.unsynced().Truncate(length) })
 }
 
-// eraseTail removes a torn record from the device too, even for an unsynced overlay. A chunk's checksum depends only on its position,
+// eraseTail removes a torn record from the device too. A chunk's checksum depends only on its position,
 // so one that is left in the block that a cut keeps would pass for the next record's, if the device then failed to take that.
 func (d *Disk) eraseTail(head *segment) error {
 	// A failure is reported once to each descriptor, so a sync of this one hides none from a flush.
-	file, err := d.device.OpenFile(d.path(head.name()), os.O_RDWR, 0)
+	file, err := d.fs.OpenFile(d.path(head.name()), os.O_RDWR, 0)
 	if err != nil {
 		return err
 	}

@@ -30,15 +30,10 @@ func (d *Disk) Acknowledge() error {
 func (d *Disk) Zero(off, length int64) error { return d.finishChange(d.zero(off, length)) }
 
 func (d *Disk) finishChange(err error) error {
-	switch unreceipted := d.unreceipted.Load() > d.marked.Load(); {
-	case err != nil:
-		return err
-	case unreceipted && d.policy.unsynced: // a mark that is not synced could be lost with the records
-		return d.MakeDurable()
-	case unreceipted || d.writeThrough:
+	if err == nil && (d.writeThrough || d.unreceipted.Load() > d.marked.Load()) {
 		return d.flush()
 	}
-	return nil
+	return err
 }
 
 func (d *Disk) write(p []byte, off int64, by author) error {

@@ -115,11 +115,11 @@ func TestOldWriteErrorsDoNotRefuseASoundOverlay(t *testing.T) {
 	}
 }
 
-func TestMakeDurableAfterAFailedSyncAndARestart(t *testing.T) {
+func TestResyncAfterAFailedSyncAndARestart(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(24) {
 		disk, h := ranUnsynced(t, 1+seed%6)
-		d := stepwise(opened(t, disk, withoutSyncs(tiny)))
+		d := stepwise(opened(t, disk, tiny))
 		disk.SetHook(func(op crashfs.Op) error {
 			if op.Kind == crashfs.Sync {
 				disk.FailWriteBack()
@@ -127,17 +127,17 @@ func TestMakeDurableAfterAFailedSyncAndARestart(t *testing.T) {
 			}
 			return nil
 		})
-		if d.MakeDurable() == nil {
+		if d.Resync() == nil {
 			t.Fatal("a failing device made the overlay durable")
 		}
 		disk.SetHook(nil)
 		disk = restart(d, disk, seed/6%2 == 0)
-		d = stepwise(opened(t, disk, withoutSyncs(tiny)))
+		d = stepwise(opened(t, disk, tiny))
 		evicted := seed >= 12
 		if evicted {
 			disk.Evict()
 		}
-		if err := d.MakeDurable(); err == nil {
+		if err := d.Resync(); err == nil {
 			expectSectorsFrom(t, recovered(t, disk.Crash(), tiny), h.latest())
 		} else if !evicted {
 			t.Errorf("seed %d: %v", seed, err)
@@ -235,11 +235,10 @@ func TestAnUnreadableTailIsCutOnlyIfNobodyCountsOnIt(t *testing.T) {
 func TestATornRecordThatTheDeviceTookNeverPassesForTheNext(t *testing.T) {
 	const length, next = 3 * chunkSize, 4 * chunkSize
 	for _, c := range []struct {
-		unsynced, killed bool
-		restarts         int
-	}{{false, false, 0}, {true, false, 0}, {true, true, 1}, {true, false, 1}, {true, true, 2}} {
+		killed   bool
+		restarts int
+	}{{false, 0}, {true, 1}, {false, 1}, {true, 2}} {
 		disk, p := created(t, 1), newPolicy(0)
-		p.unsynced = c.unsynced
 		d := opened(t, disk, p)
 		log := must.Get(disk.OpenFile(filepath.Join(dir, firstSegment), os.O_RDWR|os.O_CREATE, 0o600))
 		disk.SetCapacity(disk.Used() + 2*chunkSize)

@@ -49,7 +49,7 @@ func (t *Table) attach(ctx context.Context, wanted []wantedDisk, a nodeapi.Attac
 				return nodeapi.Disk{}, retry.Later(fmt.Errorf("waiting for the last requests to the disk of VM %s: %w", a.VM, err))
 			}
 		}
-		host := life.Host{Draining: t.config.Draining(), TTL: t.config.TTL, Mounting: t.dir.Files.Mounting(t.dir.Path("vms"))}
+		host := life.Host{Draining: t.config.Draining(), TTL: t.config.TTL}
 		step, err := host.Attach(t.facts(v), unlike, a, caller)
 		if err != nil {
 			return nodeapi.Disk{}, err

@@ -85,12 +85,6 @@
 // attached disk that a guest has used, because that VM may only be shut off. A resume that no write follows never
 // shortens the time for which the disk is then kept.
 //
-// # Unsynced disks
-//
-// A disk that a job made, and that its failure would not keep, cannot outlive the host's power. Its flushes skip the device,
-// provided that the node can recognise a new mounting of the file system, which it can for ext4, XFS, F2FS and tmpfs.
-// After a restart of the host or a new mounting, such a disk is never served again. Keeping it syncs it before its record changes.
-//
 // # A run of the node
 //
 // The node calls these in order:

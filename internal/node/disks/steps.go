@@ -81,10 +81,8 @@ func (t *Table) take(v *vm, step life.Step) (*vm, error) {
 		return nil, t.discard(v)
 	case life.Change:
 		record := v.recordAfter(step)
-		if v.record.Unsynced() && !record.Unsynced() { // the data must be durable before the record says so
-			if err := t.dir.VMReserve.Do(v.disk.MakeDurable); err != nil {
-				return v, fmt.Errorf("syncing the disk of VM %s: %w", record.Name, err)
-			}
+		if err := t.syncBefore(v, record); err != nil {
+			return v, err
 		}
 		resumes := v.record.Kept && !record.Kept
 		if resumes { // every use of the kept disk must be clearly earlier than Resumed; see unopened

@@ -92,11 +92,8 @@ func (t *Table) load(name string) *vm {
 
 // open is load for a record that has been read.
 func (t *Table) open(record records.VM) *vm {
-	if record.Lost(process.Boot(), t.dir.Files.Mounting(t.dir.Path("vms"))) {
-		if t.dir.Files.HidesMounting(t.dir.Path("vms")) && record.Job.Process.Boot == process.Boot() {
-			return t.refuse(record, vfs.ErrMountingHidden)
-		}
-		return t.refuse(record, errors.New("it was never synced, since it was to end with its job, and since then the host has restarted or its file system was mounted anew"))
+	if err := t.checkSynced(record); err != nil {
+		return t.refuse(record, err)
 	}
 	if err := t.leases.Load(t.dir.Files, t.leaseFolder(record.Name)); err != nil {
 		return t.refuse(record, err)
@@ -112,9 +109,6 @@ func (t *Table) guestFiles() vfs.FS { return t.dir.VMReserve.ForGuests(t.dir.Fil
 
 func (t *Table) unserved(record records.VM, listeners sockets) *vm {
 	files := vfs.Retrying(t.guestFiles(), t.dir.VMReserve.DoForGuest)
-	if record.Unsynced() {
-		files = vfs.WithoutSyncs(files)
-	}
 	past, last := t.past, t.vmNamed(record.Name)
 	if last != nil && last.clients.Unnoted() { // the markers that the old set owed are lost with it
 		past = clients.MaybeUnnoted

@@ -47,7 +47,7 @@ func (t *Table) openOverlay(v *vm, base overlay.Base) (*overlay.Disk, *continuit
 	}
 	unvouched := c.stamp.Copied && (c.watermark.Position == nil || c.watermark.Position.Load() == 0) && !inUse
 	disk, err := overlay.Open(t.guestFiles(), t.folders.Overlay(record.Name), base, overlay.Options{
-		Size: max(record.Size, base.Size()), Limit: record.OverlayLimit, Unsynced: record.Unsynced(), InUse: inUse, Watermark: c.watermark.Position,
+		Size: max(record.Size, base.Size()), Limit: record.OverlayLimit, InUse: inUse, Watermark: c.watermark.Position,
 		Budget: t.overlays, Room: t.dir.GuestRoom, Reserve: t.dir.VMReserve.DoForGuest, Log: t.log.With("vm", record.Name),
 	})
 	if err != nil {

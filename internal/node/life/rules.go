@@ -28,7 +28,6 @@ type Disk struct {
 type Host struct {
 	Draining bool
 	TTL      time.Duration // for a new disk whose request has none; 0 = none
-	Mounting string        // of the VMs' file system, or "" if unknown
 }
 
 var errDraining = retry.Later(nodeapi.Draining.Errorf("this host is drained and takes no new VM: use another, or `drain --undo`"))
@@ -92,9 +91,6 @@ func (h Host) make(a nodeapi.Attach, caller nodeapi.Caller) Step {
 	if a.UntilExit {
 		s.Job = &Job{Process: caller.Process, KeepOnFailure: a.KeepOnFailure}
 		s.Commit = commitOf(a, caller)
-		if !a.KeepOnFailure && caller.Process.Boot != "" && h.Mounting != "" { // both are needed to notice that unsynced writes were lost
-			s.Job.Unsynced, s.Job.Mounting = true, h.Mounting
-		}
 	}
 	return Step{Do: Make, Next: s, IfUnused: true}
 }

@@ -45,10 +45,9 @@ type Job struct {
 	Found         *State     `json:"found,omitempty"` // the disk before the job resumed it; nil if the job made it
 	// Pending is set until the job says that it has begun to use the disk that it found.
 	Pending bool `json:"pending,omitempty"`
-	// Unsynced marks a disk that cannot outlive the job, and so the host's power. Its writes are synced only if someone keeps it.
-	// See journal/unsynced-disks.md.
-	Unsynced bool `json:"unsynced,omitempty"`
-	// Mounting identifies the mounting of the file system whose page cache has an unsynced disk's writes.
+	// Unsynced is only in records from 0.5.0 and 0.6.0, which never synced the disk of a plain job. What they wrote is whole only
+	// while the page cache lasts: in the job's boot, and under this Mounting of the file system. See journal/every-disk-is-synced.md.
+	Unsynced bool   `json:"unsynced,omitempty"`
 	Mounting string `json:"mounting,omitempty"`
 	// HostPID is only in records from before Process had a namespace. It says that the PID is of the host's own.
 	HostPID bool `json:"host_pid,omitempty"`
@@ -119,14 +118,8 @@ func (s State) Fenced(id process.ID) bool {
 	return s.Fence != process.Moment{} && !s.Kept && !id.StartedAfter(s.Fence)
 }
 
-// Unsynced reports whether the disk's flushes leave out the device.
+// Unsynced reports whether an earlier release has left writes on the disk that may not be on the device.
 func (s State) Unsynced() bool { return s.Job != nil && s.Job.Unsynced }
-
-// Lost reports whether writes that were never synced may have gone, with the host's power or with their file system.
-// The kernel's boot ID and the file system's mounting are "" if unknown.
-func (s State) Lost(boot, mounting string) bool {
-	return s.Unsynced() && (s.Job.Process.Boot != boot || s.Job.Mounting != mounting)
-}
 
 // keep ends the tenancy and keeps the disk. cutOff says that a process may still be using it, so that it needs a new socket.
 func (s State) keep(cutOff bool) Step {

@@ -47,7 +47,7 @@ type VM struct {
 // Since is when the disk's latest guest got it.
 func (vm VM) Since() time.Time { return cmp.Or(vm.Resumed, vm.Attached) }
 
-// unsyncedVersion marks an unsynced disk's record. Releases that do not know it refuse the disk, and so cannot serve it after a power loss.
+// unsyncedVersion is only read. 0.5.0 and 0.6.0 gave it to the disks that they did not sync; see life.Job.
 const unsyncedVersion = 2
 
 // severalVersion marks a VM with several disks. Releases that do not know it refuse the VM. They would otherwise serve only
@@ -63,9 +63,6 @@ func (vm VM) version() int {
 	}
 	if len(vm.Disks) > 0 {
 		return severalVersion
-	}
-	if vm.Unsynced() {
-		return unsyncedVersion
 	}
 	return version
 }

@@ -2,7 +2,9 @@ package node
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"io/fs"
 	"log/slog"
 	"slices"
 	"strings"
@@ -14,6 +16,8 @@ import (
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
+	"swarmboot/internal/platform/statefile"
+	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
 )
@@ -55,39 +59,54 @@ func (c *crashable) flush(disk nodeapi.Disk, held []byte, fill byte) []byte {
 	return want
 }
 
-func TestOnlyADiskThatCannotOutliveItsJobGoesUnsynced(t *testing.T) {
-	f := newFarm(t)
-	c, j := f.newCrashable(), newJob(t)
-	var syncs atomic.Int64
-	c.files.SetHook(func(op crashfs.Op) error {
-		if op.Kind == crashfs.Sync && strings.Contains(op.Path, "/overlay/") {
-			syncs.Add(1)
-		}
-		return nil
-	})
-	for i, step := range []struct {
-		nodeapi.Attach
-		synced bool
-	}{
-		{nodeapi.Attach{}, true}, {nodeapi.Attach{UntilExit: true, Resume: true}, true},
-		{nodeapi.Attach{UntilExit: true, Fresh: true, KeepOnFailure: true}, true}, {nodeapi.Attach{UntilExit: true, Fresh: true}, false},
-		{nodeapi.Attach{UntilExit: true, Resume: true, Lifetime: ttl(60)}, false},
-	} {
-		step.VM, step.Image = "vm", "rc"
-		disk := must.Get(c.node.disks.Attach(j.context(), step.Attach))
-		before := syncs.Load()
-		if c.flush(disk, f.image, byte(i)); (syncs.Load() > before) != step.synced {
-			t.Errorf("after %+v, a flush made %d syncs", step, syncs.Load()-before)
-		}
-	}
-}
-
-func TestAPowerLossLeavesAJobsDiskWholeOrUnserved(t *testing.T) {
+// X7: the disk of a plain job answered flushes without syncing.
+func TestAPlainJobsFlushedWritesOutlastACrash(t *testing.T) {
 	f := newFarm(t)
 	c, j := f.newCrashable(), newJob(t)
 	disk := must.Get(c.node.disks.Attach(j.context(), nodeapi.Attach{VM: "vm", Image: "rc", UntilExit: true}))
-	want := c.flush(disk, f.image, 1)
-	c.restartOn(c.files.Kill(), nil)
+	want := f.image
+	for fill := range byte(10) {
+		want = c.flush(disk, want, fill)
+		c.restartOn(c.files.Crash(), nil) // the job lives on
+		f.expect(disk, want)
+	}
+}
+
+// upgradeUnderJob leaves a plain job's disk as 0.6.0 did, with a flushed write that is not on the device, and restarts the node on it.
+func (c *crashable) upgradeUnderJob(ctx context.Context) (disk nodeapi.Disk, held []byte) {
+	c.config.Files = withoutSyncs{c.files}
+	_ = c.node.Close()
+	c.start()
+	disk = must.Get(c.node.disks.Attach(ctx, nodeapi.Attach{VM: "vm", Image: "rc", UntilExit: true}))
+	held = c.flush(disk, c.farm.image, 1)
+	files := c.files.Kill()
+	folders := records.VMsIn(files, c.node.path("vms"))
+	record := must.Get(folders.Load("vm"))
+	record.Job.Unsynced, record.Job.Mounting = true, files.Mounting("")
+	must.Do(statefile.Write(files, c.node.path("vms", "vm", "vm.json"), 2, record))
+	c.restartOn(files, nil)
+	return disk, held
+}
+
+// withoutSyncs leaves out the syncs of the overlays' logs.
+type withoutSyncs struct{ vfs.FS }
+
+func (w withoutSyncs) OpenFile(path string, flag int, perm fs.FileMode) (vfs.File, error) {
+	file, err := w.FS.OpenFile(path, flag, perm)
+	if err != nil || !strings.HasSuffix(path, ".log") {
+		return file, err
+	}
+	return fileWithoutSyncs{file}, nil
+}
+
+type fileWithoutSyncs struct{ vfs.File }
+
+func (fileWithoutSyncs) Sync() error { return nil }
+
+func TestAPowerLossLeavesAnUnsyncedDiskWholeOrUnserved(t *testing.T) {
+	f := newFarm(t)
+	c, j := f.newCrashable(), newJob(t)
+	disk, want := c.upgradeUnderJob(j.context())
 	f.expect(disk, want)
 	want = c.flush(disk, want, 2)
 
@@ -131,10 +150,10 @@ func TestAPowerLossLeavesAJobsDiskWholeOrUnserved(t *testing.T) {
 	}
 }
 
-func TestAJobsDiskIsRefusedOnceItsFileSystemWasLostUnderIt(t *testing.T) {
+func TestAnUnsyncedDiskIsRefusedOnceItsFileSystemWasLostUnderIt(t *testing.T) {
 	f := newFarm(t)
 	c, j := f.newCrashable(), newJob(t)
-	c.flush(must.Get(c.node.disks.Attach(j.context(), nodeapi.Attach{VM: "vm", Image: "rc", UntilExit: true})), f.image, 1)
+	c.upgradeUnderJob(j.context())
 	files := c.files.Kill()
 	for range 10 {
 		c.restartOn(files.Crash(), nil) // the host and the job live on
@@ -147,11 +166,11 @@ func TestAJobsDiskIsRefusedOnceItsFileSystemWasLostUnderIt(t *testing.T) {
 func TestADiskThatCannotBeSyncedIsNotKept(t *testing.T) {
 	f := newFarm(t)
 	c, j := f.newCrashable(), newJob(t)
-	c.flush(must.Get(c.node.disks.Attach(j.context(), nodeapi.Attach{VM: "vm", Image: "rc", UntilExit: true})), f.image, 1)
-	var failed atomic.Bool
+	c.upgradeUnderJob(j.context())
+	var failures atomic.Int32 // the first may be an old one, so the log is written and synced again
 	c.files.SetHook(func(op crashfs.Op) error {
-		if op.Kind == crashfs.Sync && strings.HasSuffix(op.Path, ".log") && !failed.Swap(true) {
-			return syscall.EIO // the kernel may have dropped the pages, so a second sync would lie
+		if op.Kind == crashfs.Sync && strings.HasSuffix(op.Path, ".log") && failures.Add(1) <= 2 {
+			return syscall.EIO // the kernel may have dropped the pages, so a later sync would lie
 		}
 		return nil
 	})

@@ -8,28 +8,24 @@ import (
 	"swarmboot/internal/platform/vfs"
 )
 
-// An unsynced overlay goes through all the steps of a flush but the device's. So its mark and headers still
-// tell a restarted node what the guest had flushed, and a loss of any of that is refused as usual.
-
-// MakeDurable ends Options.Unsynced. Once it has returned nil, all that was written before, also
-// before Open, survives a power loss. The guest may go on meanwhile, and the call can be repeated.
-func (d *Disk) MakeDurable() error {
-	if err := d.catchUp(); err != nil {
+// Resync makes an overlay durable whose earlier writes were never synced, as 0.5.0 and 0.6.0 left the disks of plain jobs. Its mark
+// claims them all the same, so Open has not synced them. The guest may go on meanwhile, and the call can be repeated.
+func (d *Disk) Resync() error {
+	if err := d.resyncAll(); err != nil {
 		return err
 	}
 	return d.flush()
 }
 
-// catchUp makes up for the syncs that were left out. Nothing has watched the kernel write these files, so it checks and rewrites them all.
-func (d *Disk) catchUp() error {
+// resyncAll checks and rewrites every file, since nothing has watched the kernel write them.
+func (d *Disk) resyncAll() error {
 	d.maintaining.Lock()
 	defer d.maintaining.Unlock()
 	d.syncing.Lock()
 	defer d.syncing.Unlock()
-	if err := d.usable(); err != nil || d.unsynced == nil {
+	if err := d.usable(); err != nil {
 		return err
 	}
-	d.unsynced.StartSyncing()
 	if err := d.resyncFiles(); err != nil {
 		return d.failedSync(err)
 	}
@@ -38,7 +34,6 @@ func (d *Disk) catchUp() error {
 			return d.failedSync(err)
 		}
 	}
-	d.unsynced = nil
 	return nil
 }
 
