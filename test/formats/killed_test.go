@@ -24,26 +24,26 @@ func eachKilledRelease(t *testing.T, test func(t *testing.T, dir string)) {
 	}
 }
 
-// adoptReceipt renames an overlay's receipt as if it had been written since this machine started, because only then does it count.
-func adoptReceipt(overlay string) {
-	receipt := must.Get(filepath.Glob(filepath.Join(overlay, "acknowledged *")))[0]
-	stem, _, _ := strings.Cut(receipt, "boot=")
-	must.Do(os.Rename(receipt, stem+"boot="+vfs.OS.Boot()+",mounting="+vfs.OS.Mounting(overlay)))
+// adoptAckFile renames an overlay's ack file as if it had been written since this machine started, because only then does it count.
+func adoptAckFile(overlay string) {
+	ackFile := must.Get(filepath.Glob(filepath.Join(overlay, "acknowledged *")))[0]
+	stem, _, _ := strings.Cut(ackFile, "boot=")
+	must.Do(os.Rename(ackFile, stem+"boot="+vfs.OS.Boot()+",mounting="+vfs.OS.Mounting(overlay)))
 }
 
 func TestAKilledReleasesUnflushedWritesAreKept(t *testing.T) {
 	eachKilledRelease(t, func(t *testing.T, dir string) {
-		adoptReceipt(filepath.Join(dir, "node/vms/running/overlay"))
+		adoptAckFile(filepath.Join(dir, "node/vms/running/overlay"))
 		n, _, stop := start(t, dir)
 		defer stop()
 		expect(t, *must.Get(n.API().Disk(t.Context(), "running")), dir, "written.sha256")
 	})
 }
 
-func TestAKilledReleasesReceiptRevealsLostWrites(t *testing.T) {
+func TestAKilledReleasesAckFileRevealsLostWrites(t *testing.T) {
 	eachKilledRelease(t, func(t *testing.T, dir string) {
 		overlay := filepath.Join(dir, "node/vms/running/overlay")
-		adoptReceipt(overlay)
+		adoptAckFile(overlay)
 		log := must.Get(filepath.Glob(filepath.Join(overlay, "*.log")))[0]
 		must.Do(os.Truncate(log, 100))
 		n, _, stop := start(t, dir)

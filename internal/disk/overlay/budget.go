@@ -16,7 +16,7 @@ const (
 	pageOverhead = 96 // bytes of memory that a page takes even while it is spilled
 	leastPages   = 2  // in memory: a write changes up to two
 	leastFiles   = 2  // segments kept open
-	otherFiles   = 4  // the mark, the receipt, the spill file, and a checkpoint being written
+	otherFiles   = 4  // the mark, the ack file, the spill file, and a checkpoint being written
 
 	// These many reads may be at the device at once, for one overlay and for all. The rest wait in turn, and hold no thread.
 	readersOfOne, readersOfAll = 16, 128

@@ -7,15 +7,15 @@
 // # States of a record
 //
 //	appended      It is in the log and the map, so reads see it.
-//	acknowledged  A receipt covers it, so the guest may be told that the write is done. It survives the death of the process.
+//	acknowledged  An ack file covers it, so the guest may be told that the write is done. It survives the death of the process.
 //	synced        It is on the device. Disk.durable is the end of such records.
 //	flushed       The mark, which is synced after the log, covers it too, so a flush may return. Disk.marked is the end of such records.
 //
-// Always, Disk.marked <= Disk.durable <= Disk.end. If there is no room for a receipt, or the node cannot identify the kernel's boot or
+// Always, Disk.marked <= Disk.durable <= Disk.end. If there is no room for an ack file, or the node cannot identify the kernel's boot or
 // the file system's mounting, a write is flushed before it is acknowledged.
 //
-// The receipt and the mark protect no data. They let Open tell a log that has lost records from one that a power loss has cut short.
-// Open drops a torn tail only if no flush covered it, and no receipt from this boot and mounting does. Otherwise it fails,
+// The ack file and the mark protect no data. They let Open tell a log that has lost records from one that a power loss has cut short.
+// Open drops a torn tail only if no flush covered it, and no ack file from this boot and mounting does. Otherwise it fails,
 // and destroys nothing. Both can go back with the log, so under a client that may come back it also fails if the log is short of
 // Options.Watermark, or if the file system was mounted again and there is no watermark.
 //

@@ -157,7 +157,7 @@ func (d *Disk) closeFiles() error {
 	d.files.closed = true
 	d.files.mu.Unlock()
 	err := d.closeSegments(func(*segment) bool { return true })
-	for _, file := range []vfs.File{d.mark, d.receipts.file, d.spill.file} {
+	for _, file := range []vfs.File{d.mark, d.ackFiles.file, d.spill.file} {
 		if file != nil {
 			err = errors.Join(err, file.Close())
 		}

@@ -66,7 +66,7 @@ type Disk struct {
 	inherited      int64 // the start of the last segment that Open found, or -1
 	watermark      *atomic.Int64
 	wentBack       bool
-	writeThrough   bool // every change is flushed, since no receipt could show that its file system had lost one
+	writeThrough   bool // every change is flushed, since no ack file could show that its file system had lost one
 
 	wake, stop chan struct{}
 	background sync.WaitGroup
@@ -88,9 +88,9 @@ type Disk struct {
 	padded    int64      // zeros have been written up to this log position; changed under appending
 	torn      bool       // the device may hold some of a failed record after the log; changed under appending
 	staged    bool       // a write awaits Acknowledge
-	receipts  receipts
-	// unreceipted is the end of the last record for which there was no room for a receipt, so that it must be flushed instead.
-	unreceipted atomic.Int64
+	ackFiles  ackFiles
+	// unnoted is the end of the last record for which there was no room for an ack file, so that it must be flushed instead.
+	unnoted atomic.Int64
 
 	mu       sync.RWMutex // never held during I/O
 	extents  extentMap    // changed under appending too
@@ -216,7 +216,7 @@ func (d *Disk) Close() error {
 	defer d.appending.Unlock()
 	err := d.syncLog()
 	if err == nil {
-		d.dropReceipts("")
+		d.dropAckFiles("")
 	}
 	return errors.Join(err, d.release())
 }

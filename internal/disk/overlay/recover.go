@@ -19,7 +19,7 @@ func (d *Disk) recover() error {
 	if err != nil {
 		return err
 	}
-	acknowledged, err := d.findReceipts()
+	acknowledged, err := d.findAckFiles()
 	if err != nil {
 		return err
 	}
@@ -229,7 +229,7 @@ func (d *Disk) settle(starts []int64, durable int64) error {
 			break
 		}
 	}
-	d.dropReceipts("")
+	d.dropAckFiles("")
 	// This also makes the checkpoint's name durable before the files that it replaces go.
 	if err := d.fs.SyncDir(d.dir); err != nil {
 		return err

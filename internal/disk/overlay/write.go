@@ -11,7 +11,7 @@ import (
 // survives the death of the process. If it fails, each sector is old or new.
 func (d *Disk) WriteAt(p []byte, off int64) error { return d.finishChange(d.write(p, off, byGuest)) }
 
-// StageAt is WriteAt without the receipt, which is half of a small write's cost. The guest must not hear of the write before Acknowledge has succeeded.
+// StageAt is WriteAt without the ack file, which is half of a small write's cost. The guest must not hear of the write before Acknowledge has succeeded.
 func (d *Disk) StageAt(p []byte, off int64) error { return d.write(p, off, byGuestStaged) }
 
 // Acknowledge gives every staged write the promise of WriteAt.
@@ -19,7 +19,7 @@ func (d *Disk) Acknowledge() error {
 	d.appending.Lock()
 	err := d.usable()
 	if err == nil && d.staged {
-		err = d.receiptFor(0)
+		err = d.noteAck(0)
 		d.staged = err != nil
 	}
 	d.appending.Unlock()
@@ -30,7 +30,7 @@ func (d *Disk) Acknowledge() error {
 func (d *Disk) Zero(off, length int64) error { return d.finishChange(d.zero(off, length)) }
 
 func (d *Disk) finishChange(err error) error {
-	if err == nil && (d.writeThrough || d.unreceipted.Load() > d.marked.Load()) {
+	if err == nil && (d.writeThrough || d.unnoted.Load() > d.marked.Load()) {
 		return d.flush()
 	}
 	return err
@@ -119,7 +119,7 @@ func (d *Disk) appendRecord(h header, data []byte, by author) error {
 	}
 	switch by {
 	case byGuest:
-		err = d.receiptFor(h.size())
+		err = d.noteAck(h.size())
 	case byGuestStaged:
 		d.staged = true
 	}
@@ -140,14 +140,14 @@ func (d *Disk) appendRecord(h header, data []byte, by author) error {
 	return err
 }
 
-// receiptFor has the receipt cover the log and size bytes more, or else leaves that to the flush of finishChange. The caller holds d.appending.
-func (d *Disk) receiptFor(size int64) error {
-	if d.writeThrough { // a receipt would claim the record too soon
+// noteAck has the ack file cover the log and size bytes more, or else leaves that to the flush of finishChange. The caller holds d.appending.
+func (d *Disk) noteAck(size int64) error {
+	if d.writeThrough { // an ack file would claim the record too soon
 		return nil
 	}
 	err := d.acknowledge(size)
 	if vfs.NoRoom(err) {
-		d.unreceipted.Store(d.end + size)
+		d.unnoted.Store(d.end + size)
 		return nil
 	}
 	if err == nil {

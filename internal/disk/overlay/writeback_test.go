@@ -283,9 +283,9 @@ func TestAFailedWriteNeverPassesForTheNext(t *testing.T) {
 		})
 	}
 	for fault, cause := range map[string]func(*crashfs.FS){
-		"a short write":  func(disk *crashfs.FS) { disk.SetCapacity(disk.Used() + 2*chunkSize) },
-		"and no cut":     func(disk *crashfs.FS) { disk.SetCapacity(disk.Used() + 2*chunkSize); failOnce(disk, crashfs.Truncate) },
-		"a lost receipt": func(disk *crashfs.FS) { failOnce(disk, crashfs.Truncate) },
+		"a short write":   func(disk *crashfs.FS) { disk.SetCapacity(disk.Used() + 2*chunkSize) },
+		"and no cut":      func(disk *crashfs.FS) { disk.SetCapacity(disk.Used() + 2*chunkSize); failOnce(disk, crashfs.Truncate) },
+		"a lost ack file": func(disk *crashfs.FS) { failOnce(disk, crashfs.Truncate) },
 	} {
 		disk := created(t, 1)
 		d := opened(t, disk, newPolicy(0))

@@ -66,7 +66,7 @@ func TestACrashThatWouldGoUnnoticedLosesNoAcknowledgedWrite(t *testing.T) {
 	}
 }
 
-func TestAWriteWithNoRoomForItsReceiptIsFlushed(t *testing.T) {
+func TestAWriteWithNoRoomForItsAckFileIsFlushed(t *testing.T) {
 	disk, h := created(t, 1), newHistory(blankDisk())
 	disk.SetHook(func(op crashfs.Op) error {
 		if op.Kind == crashfs.Create && strings.Contains(op.Path, "acknowledged") {
@@ -82,7 +82,7 @@ func TestAWriteWithNoRoomForItsReceiptIsFlushed(t *testing.T) {
 	}
 }
 
-func TestALiveGuestShowsThatAReceiptIsOfThisBoot(t *testing.T) {
+func TestALiveGuestShowsThatAnAckFileIsOfThisBoot(t *testing.T) {
 	disk, flushed := lostUnflushed(t)
 	if _, err := open(bootlessFS{disk}, dir, image, diskSize, inUse(tiny)); !errors.Is(err, ErrDamaged) {
 		t.Fatalf("with the guest alive: %v", err)

@@ -9,13 +9,13 @@ import (
 	"swarmboot/internal/platform/vfs"
 )
 
-// A receipt is an empty, sparse file that says how far the guest's writes have been acknowledged: as far as the position in
+// An ack file is an empty, sparse file that says how far the guest's writes have been acknowledged: as far as the position in
 // its name, plus its length. It lets recovery tell a torn tail from records that the device failed to take, which no power loss
 // has excused. Names and lengths are kept in the file system's journal, whereas a file's contents would be lost with those records.
-const receiptName = "acknowledged v1 %016x %s" // ends in "boot=ID,mounting=ID"
+const ackFileName = "acknowledged v1 %016x %s" // ends in "boot=ID,mounting=ID"
 
-// receipts are an overlay's. Disk.appending guards them.
-type receipts struct {
+// ackFiles are an overlay's. Disk.appending guards them.
+type ackFiles struct {
 	file  vfs.File // nil until the guest writes
 	start int64    // of file
 	stamp string   // for new ones
@@ -25,21 +25,21 @@ type receipts struct {
 var errOutlived = errors.New("its file system was mounted anew before it had been closed, so writes that the guest had not flushed may be missing. " +
 	"Stop the guest, and run `attach --resume`")
 
-// findReceipts returns the position that the log must reach. A receipt from another boot says nothing. One from another
+// findAckFiles returns the position that the log must reach. An ack file from another boot says nothing. One from another
 // mounting may have gone back with the log, as in a power loss, so it says only that a guest who has outlived that cannot go on,
 // unless the watermark shows that nothing is missing.
-func (d *Disk) findReceipts() (acknowledged int64, err error) {
+func (d *Disk) findAckFiles() (acknowledged int64, err error) {
 	const unknown = "boot="
 	thisBoot, thisMounting := unknown+d.fs.Boot(), "mounting="+d.fs.Mounting(d.dir)
-	d.receipts.stamp = thisBoot + "," + thisMounting
+	d.ackFiles.stamp = thisBoot + "," + thisMounting
 	entries, err := d.fs.ReadDir(d.dir)
 	for _, entry := range entries {
 		var start int64
 		var stamp string
-		if _, err := fmt.Sscanf(entry.Name(), receiptName, &start, &stamp); err != nil {
+		if _, err := fmt.Sscanf(entry.Name(), ackFileName, &start, &stamp); err != nil {
 			continue
 		}
-		d.receipts.names = append(d.receipts.names, entry.Name())
+		d.ackFiles.names = append(d.ackFiles.names, entry.Name())
 		boot, mounting, _ := strings.Cut(stamp, ",")
 		sameBoot := boot == thisBoot
 		if boot == unknown || thisBoot == unknown {
@@ -75,9 +75,9 @@ func errLostUnflushed(acknowledged, sound int64, stop error) error {
 
 // acknowledge notes that the record at the end of the log, which is of that size, may be acknowledged. The caller holds d.appending.
 func (d *Disk) acknowledge(size int64) error {
-	r := &d.receipts
+	r := &d.ackFiles
 	if r.file == nil || d.end-r.start > d.policy.segmentSize { // so it never looks huge to a tool that copies it
-		name := fmt.Sprintf(receiptName, d.end, r.stamp)
+		name := fmt.Sprintf(ackFileName, d.end, r.stamp)
 		file, err := d.essential.OpenFile(d.path(name), os.O_WRONLY|os.O_CREATE, 0o600)
 		if err != nil {
 			return err
@@ -87,21 +87,21 @@ func (d *Disk) acknowledge(size int64) error {
 				return errors.Join(d.failedSync(err), file.Close())
 			}
 		}
-		d.dropReceipts(name)
+		d.dropAckFiles(name)
 		r.file, r.start, r.names = file, d.end, []string{name}
 	}
 	return r.file.Truncate(d.end + size - r.start)
 }
 
-// dropReceipts removes all but one. Any that is left behind claims no more than the truth.
-func (d *Disk) dropReceipts(except string) {
-	if d.receipts.file != nil {
-		_ = d.receipts.file.Close()
+// dropAckFiles removes all but one. Any that is left behind claims no more than the truth.
+func (d *Disk) dropAckFiles(except string) {
+	if d.ackFiles.file != nil {
+		_ = d.ackFiles.file.Close()
 	}
-	for _, name := range d.receipts.names {
+	for _, name := range d.ackFiles.names {
 		if name != except {
 			_ = d.fs.Remove(d.path(name))
 		}
 	}
-	d.receipts.file, d.receipts.names = nil, nil
+	d.ackFiles.file, d.ackFiles.names = nil, nil
 }
