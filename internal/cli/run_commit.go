@@ -87,8 +87,8 @@ func parseCommit(arguments []string, outcome nodeapi.Outcome) (*commitCommand, e
 		return nil, err
 	}
 	commit := &line.Host.Commit
-	if outcome != nodeapi.JobPassed { // the environment and the config file can name tags too
-		commit.Tag = nil
+	if outcome != nodeapi.JobPassed { // its image is for finding out what went wrong, and no tag from any source may lead to it
+		commit.Tag, commit.AllowIncomplete = nil, true
 	}
 	if len(commit.To) == 0 {
 		return commit, nil
@@ -107,11 +107,11 @@ func parseCommit(arguments []string, outcome nodeapi.Outcome) (*commitCommand, e
 func (commits jobCommits) forJob(e *env) map[nodeapi.Outcome]job.Commit {
 	all := map[nodeapi.Outcome]job.Commit{}
 	for outcome, commit := range commits {
-		all[outcome] = job.Commit{Name: commit.Name, Publish: func(ctx context.Context, id string, judge func([]nodeapi.Trouble) error) error {
+		all[outcome] = job.Commit{Name: commit.Name, Publish: func(ctx context.Context, id string) error {
 			runtime.GOMAXPROCS(usualProcessors)
 			committing := *e
 			committing.ctx = ctx
-			return commit.commit(&committing, id, judge)
+			return commit.commit(&committing, id)
 		}}
 	}
 	return all

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"swarmboot/internal/job/supervisor"
@@ -16,8 +15,8 @@ import (
 // Commit makes an image of a job's disk.
 type Commit struct {
 	Name string
-	// Publish commits the disk that has this ID, unless judge objects to the trouble that the node knows of.
-	Publish func(ctx context.Context, id string, judge func([]nodeapi.Trouble) error) error
+	// Publish commits the disk that has this ID. The node refuses an incomplete one, unless the commit is that of a failed job.
+	Publish func(ctx context.Context, id string) error
 }
 
 // Ending is what became of a job's disk.
@@ -91,13 +90,10 @@ func (j *Job) commitKept(ctx context.Context, commit Commit, kept *nodeapi.Disk,
 	if ctx.Err() != nil {
 		return retry.Later(fmt.Errorf("the job was cancelled: %w", context.Cause(ctx)))
 	}
-	judge := func(trouble []nodeapi.Trouble) error {
-		if outcome != nodeapi.JobPassed {
-			return nil
-		}
-		return nodeapi.CheckWhole(slices.Concat(seen, trouble))
+	if err := nodeapi.CheckWhole(seen); err != nil && outcome == nodeapi.JobPassed {
+		return err
 	}
-	_, err := nodeapi.OverRestart(ctx, j.Log, time.Time{}, func() (struct{}, error) { return struct{}{}, commit.Publish(ctx, kept.ID, judge) })
+	_, err := nodeapi.OverRestart(ctx, j.Log, time.Time{}, func() (struct{}, error) { return struct{}{}, commit.Publish(ctx, kept.ID) })
 	return err
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -24,7 +25,7 @@ import (
 // commit publishes VM or VM:DISK into a store, after calling meddle before each read.
 func (h *host) commit(vm, name, folder string, meddle func(length int)) (store.Record, error) {
 	vm, disk, _ := strings.Cut(vm, ":")
-	patch, release, err := commit.Open(h.farm.Context(), h, nodeapi.Compare{VM: vm, Disk: disk}, anyTrouble)
+	patch, release, err := commit.Open(h.farm.Context(), h, nodeapi.Compare{VM: vm, Disk: disk}, slog.New(slog.DiscardHandler))
 	if err != nil {
 		return store.Record{}, err
 	}
@@ -143,7 +144,7 @@ func TestRivalCommitsDoNotHoldUpTheOneThatHasTheDisk(t *testing.T) {
 	f := newFarm(t)
 	h := f.newHost()
 	f.scribble(h.attach("vm", "rc"))
-	patch, release, err := commit.Open(t.Context(), h, nodeapi.Compare{VM: "vm"}, anyTrouble)
+	patch, release, err := commit.Open(t.Context(), h, nodeapi.Compare{VM: "vm"}, slog.New(slog.DiscardHandler))
 	must.Pass(t, err)
 	defer release()
 	var all sync.WaitGroup
@@ -177,5 +178,3 @@ func TestChangesHoldUpNoGuestAndFailIfItWrites(t *testing.T) {
 		t.Errorf("lists of two revisions were given as one: %v", err)
 	}
 }
-
-func anyTrouble([]nodeapi.Trouble) error { return nil }

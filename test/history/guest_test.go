@@ -201,7 +201,7 @@ func (g *guest) commitAndCompare() {
 	defer f.removals.Go(func() { persist(func() int { return f.remove(name) }) }) // or a soak's stores would grow
 	commit := func(signalled bool) (result, int) {
 		return f.command(check.Command{Verb: "commit", Name: name, Content: name, Host: g.host.Name, Signalled: signalled}, nil,
-			f.toOrigins("--to", g.vm, "--name", name, "--data", g.host.Data)...)
+			f.toOrigins("--to", g.vm, "--name", name, "--data", g.host.Data, "--allow-incomplete")...) // its guest may have met a fault
 	}
 	image, exit := commit(g.random.IntN(3) == 0)
 	if image.unknown() && !(poll.Wait{Limit: timeout(), Every: 200 * time.Millisecond}).Holds(func() bool { image, exit = commit(false); return exit == 0 }) {

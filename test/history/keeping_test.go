@@ -99,7 +99,7 @@ func (g *guest) commitAndFail() {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*timeout())
 	defer cancel()
 	name := fmt.Sprint("failed-", g.disk.VM, "-", len(g.disk.Ops))
-	commit := f.plantedCommand(ctx, f.toOrigins("--to", "commit", g.vm, "--name", name, "--data", g.host.Data), "GIVE_UP="+writeMark, "PLANT="+f.plant,
+	commit := f.plantedCommand(ctx, f.toOrigins("--to", "commit", g.vm, "--name", name, "--data", g.host.Data, "--allow-incomplete"), "GIVE_UP="+writeMark, "PLANT="+f.plant,
 		"HOLD="+g.host.Data+".hold-commit")
 	text, err := probe.Output(commit)
 	if err == nil {

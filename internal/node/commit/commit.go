@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/image/index"
@@ -15,16 +16,18 @@ import (
 	"swarmboot/internal/platform/retry"
 )
 
-// Open returns one of a VM's disks as a patch on its image, if judge accepts the trouble that it has been in.
+// Open returns one of a VM's disks as a patch on its image. It warns of an incomplete disk that the request allows.
 // Until release is called, the disk counts as in use. Any error that a restart of the node causes is a nodeapi.NodeDown.
-func Open(ctx context.Context, node nodeapi.Node, which nodeapi.Compare, judge func([]nodeapi.Trouble) error) (patch *publish.Patch, release func(), err error) {
+func Open(ctx context.Context, node nodeapi.Node, which nodeapi.Compare, log *slog.Logger) (patch *publish.Patch, release func(), err error) {
 	vm, name := which.VM, which.Disk
 	changes, err := node.Changes(ctx, which)
-	if err == nil {
-		err = judge(changes.Disk.Trouble)
-	}
 	if err != nil {
 		return nil, nil, err
+	}
+	if err := nodeapi.CheckWhole(changes.Disk.Trouble); err != nil && !which.AllowIncomplete { // a node of 0.6.0 leaves this to its caller
+		return nil, nil, err
+	} else if err != nil {
+		log.Warn("committing a disk that has been in trouble", "vm", vm, "why", err)
 	}
 	slot, err := nodeapi.FindDisk(changes.Disk.Names(), name)
 	if err != nil {

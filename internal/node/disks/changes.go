@@ -14,7 +14,8 @@ import (
 	"swarmboot/internal/platform/retry"
 )
 
-// Changes compares a disk with its image, in time proportional to the guest's writes. It refuses a writable disk that has a client.
+// Changes compares a disk with its image, in time proportional to the guest's writes. It refuses a writable disk that has a client,
+// and one that may lack a write, unless the caller allows that.
 func (t *Table) Changes(caller context.Context, c nodeapi.Compare) (nodeapi.Changes, error) {
 	if v := t.vmNamed(c.VM); c.Revision == "" && v != nil && v.writable() {
 		_ = v.clients.AwaitNone(caller) // outside the claim, since the client may be another commit, which needs the claim to finish
@@ -51,6 +52,13 @@ func (t *Table) Changes(caller context.Context, c nodeapi.Compare) (nodeapi.Chan
 					"make sure that its guest has ended, and run `detach --keep` first", c.VM))
 			}
 		}
+		described := t.describe(v)
+		if !v.record.Ledgered {
+			described.Trouble = append(described.Trouble, beforeLedgers)
+		}
+		if err := nodeapi.CheckWhole(described.Trouble); err != nil && !c.AllowIncomplete {
+			return out, err
+		}
 		v.boot.Meter.ForgetDamage() // the guest may have overwritten the damaged range since
 		v.clients.NoteUse()
 		v.clients.ExpectCopier(nodeapi.CallerOf(ctx).Process)
@@ -59,11 +67,7 @@ func (t *Table) Changes(caller context.Context, c nodeapi.Compare) (nodeapi.Chan
 		found := comparison{ctx: caller, clients: v.clients, images: t.boots.Images, vm: c.VM, disk: slots.NewDisk(v.disk, slot, disk.Size), revision: v.disk.Revision(), reads: v.boot.Commit}
 		found.image.Digest, found.image.Size = disk.Digest, disk.ImageSize
 		found.blank = disk.Blank()
-		out = nodeapi.Changes{Disk: t.describe(v), Revision: found.revision, Kept: found.kept, Data: found.data}
-		if !v.record.Ledgered {
-			out.Disk.Trouble = append(out.Disk.Trouble, beforeLedgers)
-		}
-		return out, nil
+		return nodeapi.Changes{Disk: described, Revision: found.revision, Kept: found.kept, Data: found.data}, nil
 	})
 }
 

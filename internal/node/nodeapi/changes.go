@@ -15,6 +15,8 @@ type Compare struct {
 	VM   string `json:"vm"`
 	ID   string `json:"id,omitempty"`   // if set, a disk with any other counts as absent
 	Disk string `json:"disk,omitempty"` // "" = the first
+	// AllowIncomplete asks for the changes of a disk that CheckWhole refuses.
+	AllowIncomplete bool `json:"allow_incomplete,omitempty"`
 	// Revision, if set, asks only for a failure if the disk may have changed since the reply that gave it.
 	Revision string `json:"revision,omitempty"`
 }

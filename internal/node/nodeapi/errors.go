@@ -26,6 +26,7 @@ const (
 	Kept        Code = "kept"
 	Conflict    Code = "conflict"
 	Damaged     Code = "damaged"
+	Incomplete  Code = "incomplete"
 	Failed      Code = "failed"
 	InUse       Code = "in_use"
 	Draining    Code = "draining"

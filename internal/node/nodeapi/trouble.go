@@ -1,7 +1,6 @@
 package nodeapi
 
 import (
-	"fmt"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -92,7 +91,7 @@ func (d Disk) IsAwaitedThroughLinksBy(arguments []string, reached string, away t
 // CheckWhole refuses to make the next image from a disk that failed its guest, since a command may exit with 0 all the same.
 func CheckWhole(trouble []Trouble) error {
 	if i := slices.IndexFunc(trouble, Trouble.Harms); i >= 0 {
-		return fmt.Errorf("the disk may be incomplete: %s", trouble[i].Message)
+		return Incomplete.Errorf("the disk may be incomplete: %s; `commit --allow-incomplete` publishes it as it is", trouble[i].Message)
 	}
 	return nil
 }
