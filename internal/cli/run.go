@@ -17,7 +17,6 @@ import (
 	"swarmboot/internal/job"
 	"swarmboot/internal/job/supervisor"
 	"swarmboot/internal/node/nodeapi"
-	"swarmboot/internal/platform/process"
 )
 
 // untilCancelled returns a copy of e whose context ends with parent, or on any signal that cancels a job.
@@ -102,9 +101,6 @@ func (c *runCommand) job(e *env, disk nodeapi.Disk, file diskfile.Path, commits 
 	j := &job.Job{
 		Node: c.node(), Log: e.log, Disk: disk, Command: c.Command.parsed(), Resumed: c.Resume, KeepOnFailure: c.KeepOnFailure, Commits: commits.forJob(e),
 		Form: func(format, disk string) string { return form[qualified(format, disk)] },
-		Await: func(ctx context.Context, disk nodeapi.Disk, descendants func() []process.ID) []job.Leftover {
-			return (&diskUsers{node: c.node(), file: file, disk: disk}).await(ctx, descendants)
-		},
 	}
 	if file != "" {
 		j.Files = jobFiles{&c.diskFlags, file, disk}

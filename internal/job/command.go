@@ -69,7 +69,7 @@ func (c Command) namesOuterDisk() bool {
 			outer.Disks = append(outer.Disks, nodeapi.NamedDisk{VhostUser: value})
 		}
 	}
-	return slices.ContainsFunc(c.Args, func(argument string) bool { return NamesDisk(argument, outer) })
+	return slices.ContainsFunc(c.Args, func(argument string) bool { return namesDisk(argument, outer) })
 }
 
 func (c Command) hasPlaceholder() bool { return len(disksOfPlaceholders(c.Args)) > 0 }
@@ -110,8 +110,7 @@ func disksOfPlaceholders(arguments []string) (names []string) {
 	return names
 }
 
-// NamesDisk reports whether a text has the path of one of the disk's sockets.
-func NamesDisk(text string, disk nodeapi.Disk) bool {
+func namesDisk(text string, disk nodeapi.Disk) bool {
 	return slices.ContainsFunc(disk.All(), func(d nodeapi.NamedDisk) bool {
 		return nodeapi.NamesSocket(text, d.Socket) || nodeapi.NamesSocket(text, d.VhostUser)
 	})

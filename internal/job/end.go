@@ -32,23 +32,28 @@ type Ending struct {
 func (j *Job) Abandon() {
 	ctx, stop := supervisor.UntilStopped(context.Background())
 	defer stop()
-	j.end(ctx, nodeapi.JobNotStarted, Commit{})
+	j.end(ctx, nodeapi.JobNotStarted, Commit{}, j.KeepOnFailure)
 }
 
 // End gives the disk back, and commits it if the verdict calls for that.
 func (j *Job) End(ctx context.Context, verdict Verdict) Ending {
-	if verdict.Code == 0 && verdict.Overruled == nil {
-		return j.end(ctx, nodeapi.JobPassed, j.Commits[nodeapi.JobPassed])
+	switch {
+	case verdict.Code == 0 && verdict.Overruled == nil:
+		return j.end(ctx, nodeapi.JobPassed, j.Commits[nodeapi.JobPassed], false)
+	case errors.Is(verdict.Overruled, errNoVerdict):
+		// The node has had its time. A retry needs the names of both commits, and the disk may be worth committing by hand.
+		over, cancel := context.WithCancel(ctx)
+		cancel()
+		_, wanted := j.Commits[nodeapi.JobPassed]
+		return j.end(over, nodeapi.JobFailed, Commit{}, wanted || j.KeepOnFailure)
 	}
 	ctx, stop := supervisor.UntilStopped(context.Background()) // a signal may have ended the job, so only another cuts its end short
 	defer stop()
-	if errors.Is(verdict.Overruled, errNoVerdict) { // the retry needs the commit's name
-		return j.end(ctx, nodeapi.JobFailed, Commit{})
-	}
-	return j.end(ctx, nodeapi.JobFailed, j.Commits[nodeapi.JobFailed])
+	return j.end(ctx, nodeapi.JobFailed, j.Commits[nodeapi.JobFailed], j.KeepOnFailure)
 }
 
-func (j *Job) end(ctx context.Context, outcome nodeapi.Outcome, commit Commit) (end Ending) {
+// end takes keep for whether a disk that the job holds for a commit is to outlast that.
+func (j *Job) end(ctx context.Context, outcome nodeapi.Outcome, commit Commit, keep bool) (end Ending) {
 	disk, trouble := j.Disk, j.troubleLog()
 	request := nodeapi.Detach{VM: disk.VM, ID: disk.ID, Outcome: outcome}
 	if commit.Publish != nil && outcome == nodeapi.JobPassed {
@@ -67,7 +72,7 @@ func (j *Job) end(ctx context.Context, outcome nodeapi.Outcome, commit Commit) (
 		}
 	}
 	if len(j.Commits) > 0 && end.Kept != nil && end.Kept.ID == disk.ID {
-		wanted := j.KeepOnFailure && outcome != nodeapi.JobPassed || end.CommitErr != nil
+		wanted := keep || end.CommitErr != nil
 		released, _, err := j.tellNode(ctx, nodeapi.Detach{VM: disk.VM, ID: disk.ID, Release: true, Discard: !wanted})
 		if err == nil {
 			end.Kept = released.Kept

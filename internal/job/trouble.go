@@ -32,6 +32,7 @@ type troubleLog struct {
 	vm   string
 	told []nodeapi.Trouble
 	disk *nodeapi.Disk // as last seen
+	used bool          // it has been seen to be read or written, which a restart of the node may hide
 	kept bool          // the job has given it up
 
 	nodeWent atomic.Bool // since the last look began
@@ -63,7 +64,7 @@ func (l *troubleLog) tell(all ...nodeapi.Trouble) {
 // see takes the node's latest word on the disk, if there is any.
 func (l *troubleLog) see(disk *nodeapi.Disk) {
 	if disk != nil {
-		l.disk = disk
+		l.disk, l.used = disk, l.used || isUsed(disk)
 		l.tell(disk.Trouble...)
 	}
 }

@@ -90,19 +90,20 @@ func startLoggedJob(t *testing.T, flags string) (_ operator, _ *job, logged func
 	return o, o.startJobLoggingTo(log, flags), func(text string) bool { return strings.Contains(string(must.Get(os.ReadFile(log.Name()))), text) }
 }
 
-func TestASignalEndsTheWaitForTheNodeAndThePassStillCounts(t *testing.T) {
+// X121: only the node knows who has the disk open, so a job cannot pass without it.
+func TestASignalEndsTheWaitForTheNodeAndTheJobHasNoVerdict(t *testing.T) {
 	t.Parallel()
-	o, j, logged := startLoggedJob(t, "--keep-on-failure")
+	o, j, logged := startLoggedJob(t, "--vm vm --keep-on-failure")
 	must.Pass(t, o.Hosts.Kill())
 	fmt.Fprintln(j.input, 0)
 	o.until("run waits", func() bool { return logged("waiting for the node") })
 	began := time.Now()
 	must.Pass(t, j.Process.Signal(syscall.SIGTERM))
-	if j.endsWith(0); time.Since(began) > nodeapi.Timeout*2/3 {
-		t.Error("run ignored the signal")
+	if j.endsWith(75); time.Since(began) > nodeapi.Timeout*2/3 || !logged("only the node can tell") {
+		t.Error("run ignored the signal, or gave no reason")
 	}
 	o.up()
-	o.until("the disk goes", func() bool { return o.disks() == "" })
+	o.until("the disk is kept", func() bool { return o.disks() == "vm*" })
 }
 
 func TestAJobHearsOfARestartThatOutlastsItsGuestsFirstTry(t *testing.T) {

@@ -35,13 +35,6 @@ type Client struct {
 	Connections int `json:"connections"`
 }
 
-// MayBeGuestOf reports whether a client that a job did not start may be its guest all the same, as one that libvirt started is.
-// An onlooker cannot write, or is older than the job, which says nothing of a file server's users. It needs the node's PID namespace.
-func (c Client) MayBeGuestOf(job process.ID) bool {
-	id := process.Of(c.PID)
-	return c.MayWrite() && (id.Start == 0 || id.Start >= job.Start || id.Name() == FileServer) && id.Alive() && !id.Dying()
-}
-
 // MayWrite reports whether it is the writer, or can become that.
 func (c Client) MayWrite() bool { return c.Role == Open || c.Role == Writer }
 

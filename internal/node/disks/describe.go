@@ -85,13 +85,10 @@ func (t *Table) describe(v *vm) nodeapi.Disk {
 	}
 	disk.Trouble = v.trouble(disk.Activity)
 	if r.Job != nil {
-		disk.Job, disk.Doomed = r.Job.Process.PID, v.doomed.of(r.Job)
+		disk.Job, disk.Doomed, disk.Guests = r.Job.Process.PID, v.doomed.of(r.Job), v.clients.Guests()
 	}
 	for _, client := range disk.Processes {
 		disk.Clients += max(client.Connections, 1)
-		if r.Job != nil && client.MayBeGuestOf(r.Job.Process) {
-			disk.Guests = append(disk.Guests, client.PID)
-		}
 	}
 	if v.refused != nil && !v.detaching() {
 		disk.Refused = v.refused.Error()

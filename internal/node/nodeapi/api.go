@@ -176,7 +176,7 @@ type Disk struct {
 	TTLSeconds   float64          `json:"ttl_seconds,omitempty"`
 	DefaultTTL   bool             `json:"ttl_is_default,omitempty"` // it then spares an attached disk that a guest has used
 	Expires      time.Time        `json:"expires,omitzero"`         // unless it is used before then
-	// Guests has the PIDs of the Processes that count as the job's, whoever started them. A job in a container cannot tell.
+	// Guests has the PIDs of the Processes that have a job's disk open and may write to it, whoever started them.
 	Guests []int `json:"guests,omitempty"`
 	// Doomed is the PID of a guest of the job that its own container kills as soon as it has started. It stays when that has gone.
 	Doomed int `json:"doomed,omitempty"`

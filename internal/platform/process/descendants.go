@@ -19,10 +19,15 @@ func (id ID) Descendants() (found []ID) {
 	return slices.DeleteFunc(found, func(id ID) bool { return !id.Alive() })
 }
 
-// Younger lists the other processes that are no older than this one, whoever started them.
-func Younger() []ID {
-	all := slices.Concat(slices.Collect(maps.Values(byParent(Of(os.Getpid()).Start)))...)
-	return slices.DeleteFunc(all, func(id ID) bool { return id.PID == os.Getpid() })
+// All lists the processes that are in sight.
+func All() []ID { return slices.Concat(slices.Collect(maps.Values(byParent(0)))...) }
+
+// Lineage lists the process, its parent, and so on up to the first.
+func (id ID) Lineage() (line []ID) {
+	for stat, err := Stat(id.PID); err == nil; stat, err = Stat(stat.PPID) {
+		line = append(line, ID{PID: stat.PID, Start: onHostsClock(stat.Starttime)})
+	}
+	return line
 }
 
 // byParent lists the processes that started at that tick or later, under their parents' PIDs.

@@ -60,8 +60,8 @@ func mapsForWriting(p procfs.Proc, test FileTest) bool {
 func HiddenWriter(path string, written time.Time) (ID, bool) {
 	tick := int64(Now().Ticks) - int64(time.Since(written)/Tick) - 1 // rounded down
 	var callers [][]string
-	for stat, err := Stat(os.Getpid()); err == nil; stat, err = Stat(stat.PPID) {
-		callers = append(callers, ID{PID: stat.PID}.Arguments())
+	for _, caller := range Of(os.Getpid()).Lineage() {
+		callers = append(callers, caller.Arguments())
 	}
 	return find(func(p procfs.Proc) bool {
 		id := Of(p.PID)
