@@ -2,22 +2,24 @@
 //
 // # When a job of run has failed
 //
-// A job has failed if its command exits with another code than 0, and also in these cases:
+// A job has failed if its command exits with another code than 0, or if run is killed or gets a signal that cancels it, as package
+// supervisor describes. A command that exits with 0 is judged by who has the disk open, through a socket or as a file. The job
+// has failed if any of these holds 2 s later, and run then says which, and exits 1:
 //
-//   - run got HUP, INT, QUIT or TERM, or was killed. It passes those four signals, USR1 and USR2 to the command once.
-//     If HUP is ignored, as under nohup, the command gets its own process group, so that a HUP to the group of run cannot end its guest.
-//     That group gets the terminal if it asks on it, and a signal from the terminal then fails the job.
-//   - The command exited with 0, and 2 s later a process that it left behind still uses the disk. run then names that process and exits 1.
-//     A guest that libvirt started counts too. Other processes do not count if they are older than
-//     the job or may only read. If nothing has read or written the disk, any newer process that has it among its arguments counts.
+//   - A process has the disk open and may write to it, or has its file open. It does not matter who started that process, or when.
+//   - The command has left a process, and the disk is open or has just been used. That process may be the user.
+//   - Nothing has read or written the disk, and the command has left a process, or any process has the disk among its arguments.
+//     That may be a guest on its way.
 //
-// Everything that the job started ends with it. Leftovers get TERM, and KILL 5 s later, or at once if run is killed. Without root, a
-// process that has become another user can be ended only in a delegated cgroup.
+// It has also failed if the node has seen its container kill a QEMU that ran with -daemonize. A guest that has ended by then, or that
+// would have started later on a disk that has been used, is out of sight. The command must wait for those.
 //
 // # When the node restarts during a job
 //
-// The job goes on. At the job's start and end, run waits up to 15 s for the node, or for 1 s more after INT or TERM. If the job has passed
-// and the node is still away, run leaves a file in the data folder, so that the node does not later take the job for a failed one.
+// The job goes on. At the job's start and end, run waits up to 15 s for the node, or for 1 s more after INT or TERM. Only the node knows
+// who has the disk open, so without its word a command that exited with 0 has no verdict. run then exits 75, and the disk ends as a
+// failed job's, or is kept if it was to be committed. If the node goes after the job has passed, run leaves a file in the data folder,
+// so that the node does not later take the job for a failed one.
 //
 // If the job fails after a restart of the node, run reports the disk as in trouble, since the restart may be the cause. It does not if the
 // guest is known to have waited for the node. That takes a client that has reconnected, and whose command line has the disk's vhost-user
@@ -32,7 +34,7 @@
 //
 // run checks the settings of commit before the job starts. A tag, from any source, goes only with --commit, and never with
 // --commit-on-failure. The job holds its disk until the commit has ended, and commits it by its ID. --commit needs the node's word
-// that the disk has had no trouble but stalls. A signal that cancels the job also ends its commit, with 75, unless it is the one that
+// that the disk has had no trouble but stalls, and --commit-on-failure takes the disk as it is. A signal that cancels the job also ends its commit, with 75, unless it is the one that
 // made the job fail.
 //
 // After the commit the disk is deleted, unless it was resumed, someone ran `detach --keep`, or the job failed under

@@ -65,8 +65,8 @@ func TestASignalToEveryProcessOfAProgramReachesTheCommand(t *testing.T) {
 			r.keeper()
 			if toCat != 0 {
 				before := childrenOf(r.Process.Pid)
-				toDescendants(t, r.Process.Pid, "/bin/cat", toCat)
-				timeout.Until(t, "the witness is replaced", func() bool {
+				toDescendants(t, r.Process.Pid, must.Get(exec.LookPath("cat")), toCat)
+				timeout.Until(t, "the bystander is replaced", func() bool {
 					return slices.ContainsFunc(before, func(pid int) bool { return syscall.Kill(pid, 0) != nil })
 				})
 				time.Sleep(orderDelay)
@@ -79,18 +79,29 @@ func TestASignalToEveryProcessOfAProgramReachesTheCommand(t *testing.T) {
 	}
 }
 
-func TestAHostWithoutCatPassesEachSignalOnOnce(t *testing.T) {
+func TestAHostWithoutCatPassesEverySignalOn(t *testing.T) {
 	t.Parallel()
 	r := startRunner(t, `echo $PPID; exec "$SELF" as-listener`, func(cmd *exec.Cmd) { cmd.Env = append(cmd.Env, "CAT=/no/such/cat") })
 	keeper := r.keeper()
 	r.expect("ready")
-	toGroup(r, syscall.SIGTERM)
-	r.expect(syscall.SIGTERM)
 	must.Pass(t, send(keeper, syscall.SIGUSR1)) // as a sender does that picks processes by their program
 	toRunner(r, syscall.SIGUSR1)
 	r.expect(syscall.SIGUSR1)
 	toRunner(r, syscall.SIGUSR2)
 	r.expect(syscall.SIGUSR2)
+}
+
+// N100: a cancel to every process but the command looks like one to the whole group, and was held back for ever.
+func TestACancelThatSkipsTheCommandStillReachesIt(t *testing.T) {
+	t.Parallel()
+	r := startRunner(t, `trap "exit 7" TERM; echo $PPID; for _ in $(seq 3000); do sleep 0.01; done; exit 9`)
+	keeper := r.keeper()
+	must.Pass(t, send(keeper, syscall.SIGTERM))
+	toChildren(r, syscall.SIGTERM)
+	toRunner(r, syscall.SIGTERM)
+	if got := r.exitCode(); got != 7 {
+		t.Errorf("the job ended with %d", got)
+	}
 }
 
 func TestASignalThatOnlyTheKeeperGotIsForgotten(t *testing.T) {

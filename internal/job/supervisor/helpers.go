@@ -52,9 +52,9 @@ type startOrder struct {
 }
 
 type keeperOrder struct {
-	Signals       signalSet // that Run has got
-	WitnessMissed signalSet // those of them that cannot have gone to the whole group
-	EndLeftovers  bool      // Run has seen what the command left behind
+	Signals         signalSet // that Run has got
+	BystanderMissed signalSet // those of them that cannot have gone to the whole group
+	EndLeftovers    bool      // Run has seen what the command left behind
 }
 
 // report is a message to Run. The first says that the command has started, or why not, and the second how it ended.

@@ -8,20 +8,15 @@ import (
 	"io"
 	"os"
 	"os/signal"
-	"path/filepath"
-	"strings"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 	"golang.org/x/term"
-
-	"swarmboot/internal/platform/lazy"
-	"swarmboot/internal/platform/process"
 )
 
 const (
-	// graceTime is for what a command leaves behind to flush its disk and unmount. CI systems wait 10 s or more before they kill a job.
+	// graceTime is for a cancelled command, or for what a command leaves behind, to flush its disk and unmount. CI systems wait 10 s or more before they kill a job.
 	graceTime = 5 * time.Second
 	// orderDelay is how long after a signal to the group Run's order to pass it on still counts as the same signal.
 	// After that, the command gets it twice.
@@ -31,8 +26,8 @@ const (
 // keeper is the command's parent. It passes on Run's signals, and ends the job's other processes when the command has ended.
 //
 // The kernel does not tell Run whether a signal was sent to its whole process group, and so to the command too. The keeper is
-// in that group, so it holds back a signal that both it and the witness have had. In doubt it passes one on: a second copy does
-// less harm than none.
+// in that group, so it holds back a signal that both it and the bystander have had. That is strong evidence and no proof, since
+// a sender may pick out every process but the command. So it holds back a cancel only for graceTime: a second copy does less harm than none.
 type keeper struct {
 	command    int // its PID, until it has been reaped
 	shelter    int // its process group under nohup, or 0
@@ -41,17 +36,14 @@ type keeper struct {
 	orders     chan keeperOrder // closed once Run's process has gone
 	childEnded chan os.Signal
 	signals    chan os.Signal
-	got        lateSignals // since the command started
-	looks      <-chan time.Time
-	handled    *signalSet // those that the command has been seen to catch, block or ignore; nil until the first look
-	sleep      string     // the command's currentSleep at the last look
-	sleepSeen  time.Time  // the first look that found it in that
+	got        lateSignals      // since the command started
+	held       syscall.Signal   // a cancel that the command seems to have had with its group, and is not known to have had
+	heldUntil  <-chan time.Time // when the command gets it, if it still runs; nil if there is none
 }
 
 // supervise must run on the main thread, whose end makes the kernel kill the command.
 func supervise(line, gate *os.File) {
 	k := &keeper{orders: make(chan keeperOrder), childEnded: make(chan os.Signal, 1), signals: catch(), got: lateSignals{}}
-	k.looks = time.Tick(orderDelay)
 	signal.Notify(k.childEnded, syscall.SIGCHLD)
 	unix.CloseOnExec(int(line.Fd()))
 	orders, reports := gob.NewDecoder(line), gob.NewEncoder(line) // a report fails only if Run has gone, which the orders show
@@ -115,8 +107,8 @@ func (k *keeper) serve(deadline <-chan time.Time, busy func() bool) bool {
 	for busy() {
 		select {
 		case <-k.childEnded:
-		case <-k.looks:
-			k.lookAtHandlers()
+		case <-k.heldUntil:
+			k.pass(k.held, false)
 		case <-deadline:
 			return true
 		case s := <-k.signals:
@@ -127,7 +119,7 @@ func (k *keeper) serve(deadline <-chan time.Time, busy func() bool) bool {
 				return false
 			}
 			k.mayEnd = k.mayEnd || order.EndLeftovers
-			groupGot := k.claim(order.Signals) &^ order.WitnessMissed
+			groupGot := k.claim(order.Signals) &^ order.BystanderMissed
 			for _, s := range passedOn {
 				if order.Signals.has(s) {
 					k.pass(s, groupGot.has(s))
@@ -144,54 +136,25 @@ func (k *keeper) claim(signals signalSet) signalSet {
 	return k.got.take(signals)
 }
 
-func (k *keeper) lookAtHandlers() {
-	awaited := mayAwaitSignals(k.command)
-	handled, err := signalsOf(k.command, "SigCgt:", "SigBlk:", "SigIgn:")
-	if err != nil || !process.ProcIsOurs() || awaited || mayAwaitSignals(k.command) {
-		handled = setOf(passedOn...)
-	}
-	k.handled = new(handled | *cmp.Or(k.handled, new(signalSet)))
-	if sleep := currentSleep(k.command); sleep != k.sleep {
-		k.sleep, k.sleepSeen = sleep, time.Now()
-	}
-}
-
-// mayAwaitSignals reports whether a process may be in sigwait, as tini is. Its status then shows those signals as not blocked.
-func mayAwaitSignals(pid int) bool {
-	call, err := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", pid))
-	return err != nil || strings.HasPrefix(string(call), fmt.Sprint(unix.SYS_RT_SIGTIMEDWAIT, " "))
-}
-
-// mayHaveHandled is false for a signal that would have ended the command, and if the command has slept since before the signal came.
-func (k *keeper) mayHaveHandled(s syscall.Signal) bool {
-	if k.handled == nil {
-		return true
-	}
-	k.lookAtHandlers()
-	sleptThrough := k.sleep != "" && time.Since(k.sleepSeen) > orderDelay && process.ProcIsOurs()
-	return k.handled.has(s) && !sleptThrough
-}
-
-// takesCopiesAsOne reports whether the command is QEMU, which only notes that it is to stop, however often it is told.
-func (k *keeper) takesCopiesAsOne(s syscall.Signal) bool {
-	program, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", k.command)) // in doubt, it is not
-	name := filepath.Base(program)
-	return setOf(stopping...).has(s) && (strings.HasPrefix(name, "qemu-system-") || name == "qemu-kvm") && process.ProcIsOurs()
-}
-
 func (k *keeper) pass(s syscall.Signal, groupGot bool) {
 	if k.command == 0 {
 		return
 	}
-	target := k.command
+	target, cancels := k.command, setOf(stopping...).has(s)
 	switch group, _ := unix.Getpgid(k.command); {
-	case groupGot && group == unix.Getpgrp() && k.mayHaveHandled(s) && !k.takesCopiesAsOne(s):
+	case groupGot && group == unix.Getpgrp():
+		if cancels && k.heldUntil == nil {
+			k.held, k.heldUntil = s, time.After(graceTime)
+		}
 		return
 	case groupGot && k.shelter != 0 && group == k.shelter: // all of these would be in our group, but for nohup
 		target = -group
 	}
+	if cancels {
+		k.heldUntil = nil
+	}
 	err := unix.Kill(target, s)
-	if err == unix.EPERM && setOf(stopping...).has(s) { //nolint:errorlint // a bare errno
+	if err == unix.EPERM && cancels { //nolint:errorlint // a bare errno
 		err = killByCgroup(k.command)
 	}
 	if err != nil {
@@ -211,16 +174,4 @@ func (k *keeper) reap() bool {
 			k.command, k.code = 0, exitCode(status)
 		}
 	}
-}
-
-// sleepingThread matches the status of a process whose only thread sleeps with no signal pending. Its group is how often it has slept.
-var sleepingThread = lazy.Regexp(`(?ms)^State:\s+S.*^Threads:\s+1$.*^ShdPnd:\s+0+$.*^voluntary_ctxt_switches:\s+([1-9]\d*)$`)
-
-// currentSleep names the sleep that a process with one thread is in, or is "". To handle a signal, it must wake from that.
-func currentSleep(pid int) string {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid)) // it then does not match
-	if match := sleepingThread().FindSubmatch(status); match != nil {
-		return string(match[1])
-	}
-	return ""
 }

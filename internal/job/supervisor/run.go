@@ -21,7 +21,7 @@ type Hooks struct {
 	Succeeded func(leftovers func() []process.ID)
 }
 
-// Run runs a job in this process's stead. The command gets each of our signals once, and everything
+// Run runs a job in this process's stead. The command gets each of our signals, and everything
 // that it started has ended when Run returns, or ends when we are killed. See journal/job-processes.md.
 //
 // The exit code is as a shell gives it, except that a job that was told to stop never has 0, but 128
@@ -29,8 +29,8 @@ type Hooks struct {
 func Run(ctx context.Context, cmd *exec.Cmd, hooks Hooks) (code int, err error) {
 	signals := catch()
 	defer signal.Stop(signals)
-	witness, look := newWitness(), time.Tick(orderDelay)
-	defer witness.dismiss()
+	bystander, look := newBystander(), time.Tick(orderDelay)
+	defer bystander.dismiss()
 	shelter := newShelter()
 	defer shelter.end()
 	if ctx.Err() != nil {
@@ -52,13 +52,13 @@ func Run(ctx context.Context, cmd *exec.Cmd, hooks Hooks) (code int, err error) 
 			time.Sleep(signalSpread)
 			batch := setOf(first.(syscall.Signal)) | collect(signals)
 			received |= batch
-			job.send(keeperOrder{Signals: batch &^ echoes, WitnessMissed: witness.missed(batch)})
+			job.send(keeperOrder{Signals: batch &^ echoes, BystanderMissed: bystander.missed(batch)})
 			echoes &^= batch
 		case <-due:
 			hearTerminal()
 			shelter.follow()
 		case <-look:
-			witness.look()
+			bystander.look()
 		case end := <-job.ended:
 			hearTerminal()
 			return failIfStopped(end.code, received|collect(signals)|end.signals), end.err

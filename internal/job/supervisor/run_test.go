@@ -35,7 +35,7 @@ func TestMain(m *testing.M) {
 	case "as-runner":
 		cmd := exec.Command("sh", "-c", os.Getenv("JOB"))
 		cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
-		catPath = cmp.Or(os.Getenv("CAT"), catPath)
+		idlerProgram = cmp.Or(os.Getenv("CAT"), idlerProgram)
 		catch() // as swarmboot does, for all its life
 		code, err := Run(context.Background(), cmd, Hooks{func() { _ = os.WriteFile("/dev/tty", []byte("started"), 0) }, func(func() []process.ID) {}})
 		if err != nil {

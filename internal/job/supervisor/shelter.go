@@ -23,7 +23,7 @@ const terminalPoll = 100 * time.Millisecond
 // A nil shelter stands for a job that is not under nohup, or has no terminal.
 type shelter struct {
 	terminal int
-	// leader is an idler. It stops with its group, whatever the command makes of those signals, and is the witness of the terminal's others.
+	// leader is an idler. It stops with its group, whatever the command makes of those signals, and is the bystander of the terminal's others.
 	leader *exec.Cmd
 	lent   bool
 	seen   signalSet // the terminal's signals so far
