@@ -23,6 +23,7 @@ func TestAJobEndsOnlyItsOwnTenancy(t *testing.T) {
 	must.Pass(t, errors.Join(client.WriteAt([]byte("evidence"), 0), client.Flush()))
 	first.exit(0)
 	expect(t, client, 0, []byte("evidence"))
+	client.Close()
 	second.exit(0)
 	o.wantDisks("vm*")
 

@@ -46,7 +46,7 @@ func (f *farm) buildUnderFaults(files int) {
 			must.Pass(t, f.strikeAtOnce(fault{kind: how, strike: restart(stop)}, f.hosts, 0))
 		}
 		f.runBuilder(how+"-between-guests", files, 0, func(b *builder) {
-			b.awaitNoMarker()
+			f.hosts[0].awaitNoMarker(b.VM)
 			restarts()
 			b.work(func(*guest, lines) {})
 		})
@@ -59,6 +59,7 @@ func (f *farm) buildUnderFaults(files int) {
 		})
 		f.runBuilder(how+"-after-a-failed-write", files, overlayLimit, func(b *builder) {
 			b.work(overfill)
+			f.hosts[0].awaitNoMarker(b.VM) // or the test's process, which lives on, would count as a guest that waits for its node
 			restarts()
 		})
 		f.runBuilder(how+"-and-a-cancel", files, 0, func(b *builder) { down(b.cancelAtItsEnd) })
@@ -151,9 +152,9 @@ func (b *builder) work(more func(*guest, lines)) {
 }
 
 // awaitNoMarker waits until a restart would find no guest on the disk.
-func (b *builder) awaitNoMarker() {
-	closely().Until(b.farm.t, "the node has noted that the guests have gone", func() bool {
-		return len(must.Get(filepath.Glob(filepath.Join(b.farm.hosts[0].Data, "vms", b.VM, "clients", "v2 *")))) == 0
+func (m *machine) awaitNoMarker(vm string) {
+	closely().Until(m.farm.t, "the node has noted that the guests have gone", func() bool {
+		return len(must.Get(filepath.Glob(filepath.Join(m.Data, "vms", vm, "clients", "v2 *")))) == 0
 	})
 }
 

@@ -87,10 +87,12 @@ func (g *guest) runJob(j *check.Job) bool {
 	if !j.WasKept {
 		g.disk.Attached = check.Span{Start: began, End: f.now()}
 	}
+	j.LastDial = began
 	life, end := context.WithTimeout(supply, between(g.random, time.Second, 3*time.Second))
 	defer end()
 	for retry.Sleep(life, 20*time.Millisecond) {
 		g.visit(life, g.uri, func(client lines) {
+			j.LastDial = client[0].dialled
 			for alive := g.readBack(client); alive && retry.Sleep(life, 100*time.Millisecond); {
 				alive = g.round(client, g.plan())
 			}

@@ -2,11 +2,12 @@ package check
 
 import "slices"
 
-// Build is a run under --commit whose command exited with 0, while every origin was sound.
+// Build is a run under --commit whose command exited with 0, or a plain commit, while every origin was sound.
 type Build struct {
 	VM        string
 	Disks     []*Disk // all of its VM's; each is also among the record's
 	Cancelled bool    // run got TERM before it could begin to commit
+	Rewound   bool    // its disk was replaced by a copy that lacks a flushed write
 	Exit      int
 	Published bool // the origins had its name afterwards
 	Kept      bool // its node had its disk afterwards
@@ -14,7 +15,7 @@ type Build struct {
 
 // build checks that a job's disk is published if and only if its guests were never let down, and is otherwise kept.
 func (c *checker) build(b *Build) {
-	letDown := slices.ContainsFunc(b.Disks, func(d *Disk) bool {
+	letDown := b.Rewound || slices.ContainsFunc(b.Disks, func(d *Disk) bool {
 		return slices.ContainsFunc(d.Ops, func(op Op) bool { return op.Error != "" && !op.Kept })
 	})
 	if letDown {
@@ -37,6 +38,6 @@ func (c *checker) build(b *Build) {
 		wrong = "did not publish a sound disk"
 	}
 	if wrong != "" {
-		c.violate(KeptWrites, "%s: run %s, and exited with %d", b.VM, wrong, b.Exit)
+		c.violate(KeptWrites, "%s: the command %s, and exited with %d", b.VM, wrong, b.Exit)
 	}
 }

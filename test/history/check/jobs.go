@@ -3,7 +3,7 @@ package check
 import "time"
 
 const (
-	// reportTimeout is how long run tries to tell a node that is down how its job ended.
+	// reportTimeout is how long run waits at its end for a node that is down.
 	reportTimeout = 15 * time.Second
 	// sweepSlack is how late a sound node may be in ending a disk: a second, and the rest for a busy machine.
 	sweepSlack = 10 * time.Second
@@ -17,6 +17,9 @@ type Job struct {
 	TTL           time.Duration
 
 	Passed    bool // the command was told to exit with 0, and got no signal
+	GuestLeft bool // its guest had the disk open until run had exited
+	// LastDial is when its guest last began a connection that was served. The guest's process outlives the job.
+	LastDial  time.Duration
 	PowerLost bool // so it may have been killed at any time
 	Ending    Span // from the first moment at which it may have ended, until run had exited
 	Exit      int
@@ -40,12 +43,29 @@ const (
 	Gone State = "gone"
 )
 
+// verdict checks run's exit code, and returns whether the job has passed. A command that exits with 0 passes unless it leaves a guest on
+// the disk. A node that has ended under a guest takes it for one that will reconnect, and one that stays away can give no verdict.
+func (c *checker) verdict(j *Job) (passed bool) {
+	if j.GuestLeft {
+		c.Judged["jobs that left a guest"]++
+	}
+	passed = j.Passed && !j.GuestLeft
+	switch {
+	case j.PowerLost, (j.Exit == exitDone) == passed:
+	case j.Exit == exitRefused && c.nodeEnded(j.Host, Span{j.LastDial, j.Ending.End}):
+		return false
+	case j.Exit == exitRetry && j.Ending.took() >= reportTimeout && failed(c.faultsIn(j.Ending), j.Host) > 0:
+		return false
+	default:
+		c.violate(KeptWrites, "%s on %s: run exited with %d at %v; a guest was left: %v", j.VM, j.Host, j.Exit, j.Ending, j.GuestLeft)
+	}
+	return passed
+}
+
 // job checks that a disk lasts as long as its job, is kept if and only if it should be, and expires neither early nor late.
 func (c *checker) job(j *Job) {
-	if !j.PowerLost && (j.Exit == exitDone) != j.Passed {
-		c.violate(KeptWrites, "%s on %s: run exited with %d at %v", j.VM, j.Host, j.Exit, j.Ending)
-	}
-	mustKeep := j.WasKept || j.KeepOnFailure && !j.Passed
+	passed := c.verdict(j)
+	mustKeep := j.WasKept || j.KeepOnFailure && !passed
 	mayKeep := mustKeep || j.KeepOnFailure && (j.PowerLost || j.Ending.took() >= reportTimeout)
 	for _, s := range j.Sightings {
 		used := j.Ending.Start

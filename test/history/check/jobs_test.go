@@ -14,16 +14,20 @@ func TestAJobsDiskMustEndNeitherEarlyNorLate(t *testing.T) {
 		job   Job
 		sound bool
 	}{
-		"expired in time":         {Job{KeepOnFailure: true, Exit: 1, Sightings: seen(Gone, 15)}, true},
-		"deleted after passing":   {Job{KeepOnFailure: true, Passed: true, Sightings: seen(Gone, 11)}, true},
-		"stopped, and exited 0":   {Job{}, false},
-		"lost while running":      {Job{Passed: true, Sightings: seen(Gone, 9)}, false},
-		"failed, and not kept":    {Job{KeepOnFailure: true, Exit: 1, Sightings: seen(Gone, 11)}, false},
-		"resumed, and not kept":   {Job{WasKept: true, Passed: true, Sightings: seen(Gone, 11)}, false},
-		"expired soon after use":  {Job{WasKept: true, Passed: true, Sightings: []Sighting{{at(15), Gone, at(13)}}}, false},
-		"passed, and kept":        {Job{KeepOnFailure: true, Passed: true, Sightings: seen(Kept, 11)}, false},
-		"held by a job long dead": {Job{Exit: 1, Sightings: seen(Held, 21)}, false},
-		"never expired":           {Job{WasKept: true, Passed: true, Sightings: seen(Kept, 25)}, false},
+		"expired in time":              {Job{KeepOnFailure: true, Exit: 1, Sightings: seen(Gone, 15)}, true},
+		"deleted after passing":        {Job{KeepOnFailure: true, Passed: true, Sightings: seen(Gone, 11)}, true},
+		"stopped, and exited 0":        {Job{}, false},
+		"passed with a guest left":     {Job{Passed: true, GuestLeft: true}, false},
+		"failed for a guest left":      {Job{Passed: true, GuestLeft: true, Exit: 1}, true},
+		"failed on a sound host":       {Job{Passed: true, Exit: 1}, false},
+		"no verdict from a sound host": {Job{Passed: true, Exit: 75}, false},
+		"lost while running":           {Job{Passed: true, Sightings: seen(Gone, 9)}, false},
+		"failed, and not kept":         {Job{KeepOnFailure: true, Exit: 1, Sightings: seen(Gone, 11)}, false},
+		"resumed, and not kept":        {Job{WasKept: true, Passed: true, Sightings: seen(Gone, 11)}, false},
+		"expired soon after use":       {Job{WasKept: true, Passed: true, Sightings: []Sighting{{at(15), Gone, at(13)}}}, false},
+		"passed, and kept":             {Job{KeepOnFailure: true, Passed: true, Sightings: seen(Kept, 11)}, false},
+		"held by a job long dead":      {Job{Exit: 1, Sightings: seen(Held, 21)}, false},
+		"never expired":                {Job{WasKept: true, Passed: true, Sightings: seen(Kept, 25)}, false},
 	} {
 		c.job.Ending, c.job.TTL = at(10), 4*time.Second
 		if found := Check(&Record{Jobs: []*Job{&c.job}}).Violations; (len(found) == 0) != c.sound {
