@@ -4,8 +4,8 @@ package system
 
 import (
 	"context"
-	"errors"
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,12 +13,13 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"syscall"
+	"sync"
 	"testing"
 	"time"
 
 	"swarmboot/internal/lab/rigtest"
 	"swarmboot/test/must"
+	"swarmboot/test/sandbox"
 )
 
 const (
@@ -47,7 +48,13 @@ var (
 	together = flag.Int("together", max(2, runtime.NumCPU()/2), "how many scripts run at once")
 )
 
-func TestMain(m *testing.M) { os.Exit(rigtest.Main{M: m}.Run()) }
+func TestMain(m *testing.M) {
+	sandbox.Keep()
+	releases = must.Get(os.MkdirTemp("", "releases"))
+	code := rigtest.Main{M: m}.Run()
+	must.Do(os.RemoveAll(releases))
+	os.Exit(code)
+}
 
 type script struct{ name, text string }
 
@@ -149,21 +156,50 @@ func (s script) expectFailure(t *testing.T) {
 	}
 }
 
-// run gives a script a network and mounts of its own, since scripts use fixed ports.
+// run returns the script's verdict. Only one that says WRONG has judged the program, since a shell's own errors exit with 1 too.
 func (s script) run(t *testing.T) (code int, output string) {
-	binary := *program
+	checkout, binary := must.Get(filepath.Abs(root)), *program
 	if binary == "" {
 		binary = rigtest.Binary(t)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), scriptTime)
-	defer cancel()
+	for _, named := range releaseCall.FindAllStringSubmatch(s.text, -1) {
+		must.Pass(t, buildRelease(named[1]))
+	}
+	work := must.Get(filepath.EvalSymlinks(must.Get(os.MkdirTemp("", "sb")))) // short, since scripts put sockets there
+	defer os.RemoveAll(work)
 	log := must.Get(os.Create(filepath.Join(t.TempDir(), "log")))
 	defer log.Close()
-	cmd := exec.CommandContext(ctx, "unshare", "--net", "--mount", "sh", "-c", `ip link set lo up && exec bash "$@"`, "sh", must.Get(filepath.Abs(s.name+".sh")), binary)
-	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = root, log, log, &syscall.SysProcAttr{Setpgid: true}
-	cmd.Cancel, cmd.WaitDelay = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGTERM) }, 20*time.Second
-	if err := cmd.Run(); err != nil && !errors.As(err, new(*exec.ExitError)) {
-		return -1, err.Error()
+
+	ctx, cancel := context.WithTimeout(t.Context(), scriptTime)
+	defer cancel()
+	cmd := sandbox.Command(ctx, checkout, work, "bash", must.Get(filepath.Abs(s.name+".sh")))
+	cmd.Env = append(cmd.Environ(), "SB="+binary, "W="+work, "SRC="+checkout, "LIB="+must.Get(filepath.Abs("lib")), "RELEASES="+releases)
+	cmd.Stdout, cmd.Stderr = log, log
+	if err := cmd.Run(); cmd.ProcessState == nil {
+		return sandbox.Broken, err.Error()
 	}
-	return cmd.ProcessState.ExitCode(), string(must.Get(os.ReadFile(log.Name())))
+	code, output = cmd.ProcessState.ExitCode(), string(must.Get(os.ReadFile(log.Name())))
+	if code == 1 && !strings.Contains(output, "WRONG: ") {
+		code = sandbox.Broken
+	}
+	return code, output
+}
+
+var (
+	releaseCall = regexp.MustCompile(`\brelease[ ("]+([0-9a-f]{7,})\b`)
+	releases    string   // the folder of earlier releases' programs
+	builds      sync.Map // a commit to a function that builds it once
+)
+
+func buildRelease(commit string) error {
+	build, _ := builds.LoadOrStore(commit, sync.OnceValue(func() error {
+		const steps = `mkdir "$0.src" && git archive "$1" | tar x -C "$0.src" && go -C "$0.src" build -trimpath -o "$0" ./cmd/swarmboot`
+		cmd := exec.Command("sh", "-c", steps, filepath.Join(releases, commit), commit)
+		cmd.Dir = root
+		if out, err := cmd.CombinedOutput(); err != nil {
+			return fmt.Errorf("building %s: %w: %s", commit, err, out)
+		}
+		return nil
+	}))
+	return build.(func() error)()
 }

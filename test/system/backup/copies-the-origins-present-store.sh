@@ -1,12 +1,13 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1746: Promises U1 and O1: the manual's `backup` makes a store with the images and tags that this origin knew at one moment.
 # The operator copies the store to a larger disk, and edits the packaged config file's `[origin] store`. From then on the manual's
 # backup, which has no --store, copies the abandoned folder, says "checked" and exits 0. No later release is in any backup.
 # Cause: backupCommand.Store (internal/cli/backup.go) has its own default and ignores that setting, which packaging/swarmboot.toml puts
 # in the table [origin]. Nothing says that no origin runs on the folder. CONTROL=1 leaves the store where it is.
-. "$(dirname "$0")/../lib/start-releases.bash"
+. "${LIB:?}/preamble.bash"
+SIZE=2M
 
-mount -t tmpfs none /var/lib && "$SB" keygen --out k &>/dev/null || broken set-up
+mount -t tmpfs none /var/lib || broken set-up
 serve() { printf 'origins = %s\n[origin]\nstore = "%s"\n' "$(list $A)" "$1" >sb.toml
   "$SB" origin --listen $A 2>>A.log & PID[A]=$!; await 10 listens $A || broken origin; }
 serve /var/lib/swarmboot/store; pub rc1 --tag latest

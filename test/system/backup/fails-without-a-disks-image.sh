@@ -1,21 +1,20 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1542: Promises U1, U2 and T1: a backup that is not whole exits 75, and a removed image stays while a disk needs it.
 # An origin returns, and has the whole log, but has yet to copy a removed image on which a disk stands. `backup` of it says "checked" and
 # exits 0, where a live image would give 75. `verify` of that very backup exits 1, and a farm restored from it has lost the disk's image.
 # Cause: Folder.checkWhole (internal/origin/offline/backup.go) ignores the second result of Catalog.Spared, and Catalog.Uses.
-. "$(dirname "$0")/../lib/start-releases.bash"
-same() { timeout 20 qemu-img compare -q -f raw -F raw "$1" "$2"; }
+. "${LIB:?}/preamble.bash"
+SIZE=2M MEMORY=256MiB PROBE=vms
 
-"$SB" keygen --out k >/dev/null 2>&1 || broken keygen
-printf 'origins = %s\npeers = %s\n' "$(list $A $B)" "$(list $A $B $V)" >sb.toml
-member origin A; member origin B; member witness V; node 1; pub rc1 --tag latest
+farm_with_witness $A $B
+origin A; origin B; witness; node 1; pub rc1 --tag latest
 
 stop B; head -c 32M /dev/urandom >rc2.raw; pub rc2 --min-origins 1
 "$SB" attach rc2 --vm test --data n1 >last.log 2>&1 && await 10 "$SB" rm rc2 || broken "attach and rm"; sleep 1
 
 # The link is slow, so that the copy takes a while, as that of a real image does.
 [ "$CONTROL" = 1 ] || tc qdisc add dev lo root tbf rate 10mbit burst 256k latency 50ms || broken tc
-member origin B; await 20 test -e sB/removed/rc2 || broken "the origin has not caught up with the log"
+origin B; await 20 test -e sB/removed/rc2 || broken "the origin has not caught up with the log"
 [ "$CONTROL" != 1 ] || await 20 "$SB" images --check || broken "images --check"
 
 "$SB" backup --store sB --out backup >said 2>&1 || right "backup exited $?: $(cat said)"

@@ -1,13 +1,11 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1658: Promises O2 and U2: exit 1 means "would fail again", and a backup that is not whole exits 75.
 # A `backup` that gets TERM, as at a shutdown, prints only "context canceled" and exits 1. The same command then succeeds.
 # Cause: BackUp (internal/origin/offline/backup.go) returns the context's error bare, and not through retry.Later.
-. "$(dirname "$0")/../lib/start-releases.bash"
-same() { timeout 20 qemu-img compare -q -f raw -F raw "$1" "$2"; }
+. "${LIB:?}/preamble.bash"
+SIZE=2M
 
-"$SB" keygen --out k >/dev/null 2>&1 || broken keygen
-echo "origins = $(list $A)" >sb.toml
-member origin A; head -c 300M /dev/urandom >rc1.raw; pub rc1; rm rc1.raw
+name_origins $A; origin A; head -c 300M /dev/urandom >rc1.raw; pub rc1; rm rc1.raw
 "$SB" backup --store sA --out backup >said 2>&1 & backup=$!
 until [ -d backup.incomplete/packs ] || ! kill -0 $backup 2>/dev/null; do :; done
 [ "$CONTROL" = 1 ] || kill $backup

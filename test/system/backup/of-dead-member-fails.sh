@@ -1,8 +1,6 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X111: the nightly backup of a dead member exited 0 for as long as the farm made no change. CONTROL=1 leaves the member up.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-PORT=27830
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 witnessed $A $B; origin A; origin B; pub rc1
 await 30 "$SB" backup --store sB --out monday || broken backup
 [ "$CONTROL" = 0 ] || right "the backup of a running member passes"

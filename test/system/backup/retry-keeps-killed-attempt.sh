@@ -1,12 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1762: no attempt at a backup destroys an earlier one until it has a better copy. A killed attempt has the packs and no records,
 # and the next deleted it, although the store had lost a pack since.
 # Cause: checkHasImagesOf (internal/origin/offline/attempts.go) went by the earlier attempt's records. CONTROL=1 loses no pack.
-# Usage: $0 PATH_TO_SWARMBOOT, as root. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net bash "$0" "$@"
-ip link set lo up || exit 2
-PORT=7400
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; stop A
 packs=(sA/packs/*.pack); pack=${packs[0]#sA/}; cp "sA/$pack" pack
 exec 8<sA/packs; flock 8 # as a gc does, so that the backup waits before it copies the records

@@ -1,13 +1,12 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X197: Promises U1 and U2: `backup` checks the copy, and one that is not whole exits 75.
 # Four bytes of yesterday's backup rot. Today's `backup --reuse` of a sound store links that pack, says "checked", and exits 0.
 # Cause: Backup.addPack (internal/image/store/backup.go) links the pack's receipt too, so ScrubDue skips it for three days.
 # CONTROL=1 leaves out the rot.
-. "$(dirname "$0")/../lib/start-releases.bash"
+. "${LIB:?}/preamble.bash"
+SIZE=2M
 
-"$SB" keygen --out k >/dev/null 2>&1 || broken keygen
-echo "origins = $(list $A)" >sb.toml
-member origin A; pub rc1
+name_origins $A; origin A; pub rc1
 "$SB" backup --store sA --out monday &>last.log || broken backup
 pack=monday/packs/$(ls -S monday/packs | head -n 1); touch -r "$pack" stamp # rot changes no time
 [ "$CONTROL" = 1 ] || { printf XXXX | dd of="$pack" bs=1 seek=500000 conv=notrunc status=none; touch -r stamp "$pack"; }

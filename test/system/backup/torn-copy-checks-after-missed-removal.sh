@@ -1,8 +1,6 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N624: a backup has the record of a freed image, and not its packs, and is from before that image's removal. `images --check` must pass after its restore.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-PORT=26570
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A $B; origin A; origin B; pub rc1; pub rc2; sleep 1; cp -a sB backup; pub rc3
 "$SB" rm rc1 && "$SB" gc --grace 0 || broken gc
 rm -r backup/packs; cp -a sB/packs backup/; sleep 2; stop A B

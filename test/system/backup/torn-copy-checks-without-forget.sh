@@ -1,9 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N624: a backup that was taken during a gc has the record of a freed image, and not its packs. After the runbook's "Replace a member" with it,
 # `images --check` must pass with no step by the operator. CONTROL=1 stops the origin cleanly.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-PORT=26570
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A $B; origin A; origin B; node 1; pub rc1; pub rc2; pub rc3; sleep 1
 cp -a sB backup; "$SB" gc --keep-last 2 || broken gc; rm -r backup/packs; cp -a sB/packs backup/ # images/ before the gc, and packs/ after it
 pub rc4; sleep 1

@@ -1,9 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2181, docs/origins.md: `verify` checks a store and repairs damage. On a witness's folder it called every image damaged, copied them all
 # in and exited 0. The witness then never started again. CONTROL=1 leaves verify out.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-PORT=31810
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 witnessed $A $B; origin A; origin B; pub rc1; pub rc2; await 30 "$SB" images --check || broken check
 [ "$CONTROL" = 1 ] || exits 0 verify --store sV
 stop V; "$SB" witness --listen "$V" --store sV --peers "$V,$A,$B" 2>V.log &

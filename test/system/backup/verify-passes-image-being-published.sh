@@ -1,14 +1,12 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1656: Promise C15: `verify` checks a live store. Beside ordinary publishes to a sound store, it now and then reports the newest image as
 # damaged and repaired ("1 damaged", and in `damaged` with --json), which tells an operator that the disk is losing files.
 # Cause: verifyCommand.Run (internal/cli/verify.go) reads the log and then the records, and takes the moment between a name's binding
 # and Origin.shelve's writing of its record for a lost record.
-. "$(dirname "$0")/../lib/start-releases.bash"
-same() { timeout 20 qemu-img compare -q -f raw -F raw "$1" "$2"; }
+. "${LIB:?}/preamble.bash"
+SIZE=2M
 
-"$SB" keygen --out k >/dev/null 2>&1 || broken keygen
-echo "origins = $(list $A)" >sb.toml
-member origin A; head -c 64k /dev/urandom >build-0.raw; pub build-0
+name_origins $A; origin A; head -c 64k /dev/urandom >build-0.raw; pub build-0
 publishes() { for n in $(seq 400); do head -c 64k /dev/urandom >next.raw; "$SB" publish next.raw --format raw --name "build-$n" >/dev/null 2>&1; [ ! -e enough ] || break; done; }
 [ "$CONTROL" = 1 ] || publishes &
 end=$((SECONDS + 20)) runs=0

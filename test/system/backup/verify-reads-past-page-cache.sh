@@ -1,9 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N447: state.json rots on the device of a farm's only origin. `verify` must read past the page cache and say so, while the origin can still write
 # a sound copy, and `images --check` must have it do that. CONTROL=1 drops that file's cached pages before `verify`.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-PORT=27710
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 mkdir fs; truncate -s 100M img; mkfs.ext4 -q -b 4096 img && mount -o loop img fs && mkdir fs/s && ln -s fs/s sA || broken mount
 farm $A; origin A; pub rc1 --tag latest; sleep 2; sync -f fs
 block=$(filefrag -v sA/state.json | awk '$1 == "0:" {print $4 + 0}'); [ "$block" -gt 0 ] || broken filefrag

@@ -1,11 +1,11 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1615: Promises U1 and U2: `backup` works at any time on a live store, and a copy that is not whole exits 75 and stays as `.incomplete`.
 # One sector of a pack cannot be read. `verify` repairs that piece from the other origin, and `verify`, `gc` and `images --check` then
 # all exit 0. The pack stays in the store for as long as its image does, and from then on every `backup` exits 1 and deletes its copy.
 # Cause: Backup.copyFile (internal/image/store/backup.go) copies whole files and gives up at the first read error, and BackUp
 # (internal/origin/offline/backup.go) then removes the folder. Nothing rewrites a pack of which under 1/16 is damaged.
-. "$(dirname "$0")/../lib/start-releases.bash"
-same() { timeout 20 qemu-img compare -q -f raw -F raw "$1" "$2"; }
+. "${LIB:?}/preamble.bash"
+SIZE=2M
 
 # The folder fs is an ext4 whose device cannot read the 4 KiB at the offset in the file `bad`.
 cat >device.py <<'PY'
@@ -22,16 +22,13 @@ while len(head := take(28)) == 28:
     elif kind == 2: break
     conn.sendall(struct.pack('>IIQ', 0x67446698, error, handle) + data)
 PY
-trap '{ kill -9 "${PID[@]}"; wait "${PID[@]}"; umount fs; await 5 umount fuse; kill -9 $(jobs -pr); wait; } 2>/dev/null' EXIT
 mkdir fs fuse; : >bad; truncate -s 500M disk.img; mkfs.ext4 -q -b 4096 disk.img || broken mkfs
-sleep 200 & PID[none]=$!
 python3 device.py & await 5 test -S device.sock || broken device
 nbdfuse fuse/d --unix device.sock 2>/dev/null & await 5 test -e fuse/d || broken nbdfuse
 mount -o loop fuse/d fs && losetup --direct-io=on "$(findmnt -no SOURCE fs)" || broken mount
 
-"$SB" keygen --out k >/dev/null 2>&1 || broken keygen
-printf 'origins = %s\npeers = %s\n' "$(list $A $B)"{,} >sb.toml
-mkdir fs/store; ln -s fs/store sA; member origin A; member origin B
+farm $A $B
+mkdir fs/store; ln -s fs/store sA; origin A; origin B
 head -c 16M /dev/urandom >rc1.raw; pub rc1 --tag latest; pub rc2
 "$SB" backup --store sA --out monday >last.log 2>&1 || broken "the first backup"
 

@@ -1,9 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2483: export, backup and publish exited 1 on a full disk of their own machine, although the same command succeeds once there is room.
-# CONTROL=1 leaves the disk empty. Usage: $0 PATH_TO_SWARMBOOT.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --mount "$0" "$@"
-PORT=23490
-. "$(dirname "$0")/../lib/farm.bash"
+# CONTROL=1 leaves the disk empty.
+. "${LIB:?}/preamble.bash"
 farm "$A"; origin A; pub rc1
 head -c 8M /dev/urandom >rc2.raw && qemu-img convert -f raw -O qcow2 rc2.raw rc3.qcow2 && gzip -1 rc3.qcow2 || broken sources
 mkdir fs && mount -t tmpfs -o size=2M none fs || broken mount

@@ -1,12 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X200, L1: an empty "id" detached whichever disk was there. Without --, `run` took its command's --fresh for its own. A resume with
 # --overlay-limit 0 kept the old limit, and QUIT during --wait gave a stack dump.
 # X141, L16: --wait gave up on a node that was down for 15 s.
-[ -n "${APART:-}" ] || APART=1 exec unshare --net bash "$0" "$@"
-ip link set lo up || exit 2
-PORT=7400
-. "$(dirname "$0")/../lib/farm.bash"
-export SWARMBOOT_DATA=$W/n1
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1; bad=
 for vm in a b c; do exits 0 attach rc1 --vm $vm --overlay-limit 8MiB; done
 curl -s --unix-socket n1/control.sock http://localhost/v1/detach -d '{"vm": "a", "id": ""}' | grep -q bad_request || bad+=" an-empty-id"

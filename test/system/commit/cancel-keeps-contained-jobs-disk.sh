@@ -1,13 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2260, docs/hosts.md: if publishing is cancelled, the disk is kept.
 # The command of a job in a container exits 0 while the node is down, and `run` then gets TERM. The disk is neither published nor kept.
 # Cause: such a job waits for the node before its verdict, so the cancel failed it.
 # CONTROL=1 leaves the container out.
-[ -n "${APART:-}" ] || APART=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-. "$(dirname "$0")/../lib/farm.bash"
-export SWARMBOOT_DATA=$W/n1
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
 container=(unshare --pid --fork --mount-proc); [ "$CONTROL" != 1 ] || container=(unshare --fork)
 mkfifo go

@@ -1,12 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1700: L9, L17: `nohup swarmboot run --commit -- qemu-system-x86_64 ... &` gets HUP with its process group, as at a logout. QEMU catches HUP even
 # under nohup, and exited 0 in mid-guest, so `run` published the half-built disk. The guest must run on, and a TERM must still cancel the job.
 # Cause: the command shared the process group of `run`, which ignores the signal.
-# CONTROL=1 leaves the HUP out. Needs QEMU.
-[ -n "${APART:-}" ] || APART=1 exec unshare --net bash "$0" "$@"
-ip link set lo up || exit 2
-PORT=7400
-. "$(dirname "$0")/../lib/farm.bash"
+# CONTROL=1 leaves the HUP out.
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1; mkfifo monitor
 setsid env --ignore-signal=HUP "$SB" run rc1 --data n1 --commit rc2 -- \
   qemu-system-x86_64 -m 32 -display none -nodefaults -S -drive '{drive}' -monitor stdio <monitor >job.log 2>&1 & job=$!

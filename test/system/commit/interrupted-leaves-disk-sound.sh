@@ -1,13 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2162, docs/api.md: `cut_off` means that the node restarted under a guest.
 # The node restarts during a `commit` of a VM that is shut off. The disk is then in trouble for good, and `run --resume --commit` refuses it.
 # Cause: the commit's own connection counted as a guest's.
 # CONTROL=1 leaves the restart out.
-[ -n "${APART:-}" ] || APART=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-. "$(dirname "$0")/../lib/farm.bash"
-export SWARMBOOT_DATA=$W/n1
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
 qemu-io -f raw -c 'read 0 4M' -c 'write 0 1M' "$("$SB" attach rc1 --vm vm)" >io.log || broken "the guest"
 connected() { "$SB" vms --json | jq -e "[.. | .pid? // empty] | index($first)"; }

@@ -1,11 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2520: a job in a container that exited 75 for want of its node was published with --commit-on-failure, which spent the retry's name.
 # CONTROL=1 has the node back at once.
-[ -n "${APART:-}" ] || APART=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-. "$(dirname "$0")/../lib/farm.bash"
-export SWARMBOOT_DATA=$W/n1
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
 mkfifo go
 # shellcheck disable=SC2016

@@ -1,9 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N880: a commit whose output takes nothing must not be made, since it could not say so. A repeat then makes it, and a second repeat is harmless.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-PORT=26880
-. "$(dirname "$0")/../lib/farm.bash"
-farm $A; origin A; pub rc1; node 1; export SWARMBOOT_DATA=$W/n1
+. "${LIB:?}/preamble.bash"
+farm $A; origin A; pub rc1; node 1
 "$SB" attach rc1 --vm job >/dev/null || broken attach
 mkfifo out; exec 3<>out; dd if=/dev/zero of=out bs=4k oflag=nonblock 2>/dev/null # fills the pipe
 "$SB" commit job --name debug >out 2>commit.log & PID[commit]=$!

@@ -1,13 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N880, promise 3: a `commit` that is killed may have shared the guest's writes.
 # Cause: the image must be attachable before the command exits 0, so a kill can come between the two. A full pipe for its log holds it there.
 # CONTROL=1 kills it before the origin has heard of it.
 # Stated limit.
-[ -n "${APART:-}" ] || APART=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-. "$(dirname "$0")/../lib/farm.bash"
-export SWARMBOOT_DATA=$W/n1
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
 qemu-io -f raw -c 'write -P 7 0 4k' "$("$SB" attach rc1 --vm vm)" >io.log || broken "the guest"
 mkfifo log; exec 3<>log; dd if=/dev/zero of=log bs=4k oflag=nonblock 2>/dev/null # fills the pipe

@@ -1,15 +1,16 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1603: K8, L17: another member of the control group can list a disk, but not change it, and `run --commit` publishes a passed job's sound disk.
 # Another user runs `qemu-img info` three times on the URI that `vms --json` lists, and is rightly refused. The node books that as the
 # trouble `dropped` of the owner's disk, so the owner's job, whose every request succeeded, exits 1 and its image is not published.
 # Cause: node/disks/vm.go serve passes admit's refusal of a stranger to boot.Meter.AddDrop, as if the disk's guest had been turned away.
-# CONTROL=1 leaves out the other user's commands. Needs qemu-io, qemu-img, setpriv and jq.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-. "$(dirname "$0")/../lib/start-jobs.bash"
+# CONTROL=1 leaves out the other user's commands.
+. "${LIB:?}/preamble.bash"
+POLL=.02 MEMORY=256MiB
+name_origins $A; origin A; pub rc1 --tag latest
 chmod 755 "$W"; cp "$SB" swarmboot; SB=$W/swarmboot; chmod 755 "$SB"; chmod 644 sb.toml
 "$SB" keygen --from k --role publisher --out ci.key >/dev/null && chown 7001 ci.key && install -d -o 7001 job || broken keygen
 as() { local u=$1; shift; setpriv --reuid "$u" --regid "$u" --groups 7000 "$@"; }
-node --control-group 7000
+node 1 --control-group 7000
 as 7001 "$SB" run rc1 --vm build --commit rc2 --key ci.key -- \
   sh -ec 'qemu-io -f raw -c "write -P 5 0 1M" "$SWARMBOOT_URI"; touch job/written; for i in $(seq 200); do [ -e looked ] || sleep .1; done' >job.log 2>&1 & RUN=$!
 await 20 test -e job/written || broken "the job"

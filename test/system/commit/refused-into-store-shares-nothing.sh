@@ -1,10 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2140, promises 3 and 7: a commit that exits 1 has shared nothing. `commit --store` takes a name that the farm has given away
 # while the store's origin was paused. It exits 1, and every key can then read the guest's writes as NAME.conflict-DIGEST.
 # CONTROL=1 leaves the pause out.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-PORT=21400
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 witnessed $A $B; origin A; origin B; node 1; pub base
 uri=$("$SB" attach base --vm job --data n1) && qemu-io -f raw -c 'write -P 7 0 64k' "$uri" >/dev/null || broken "the guest's write"
 if [ "$CONTROL" = 1 ]; then

@@ -1,13 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1806, docs/hosts.md: --commit refuses a disk whose guest's requests may have failed.
 # A job appends a shorter reconnect-delay to {drive}, and a write fails while the node restarts. `run --commit` publishes, and exits 0.
 # Cause: the node read the first delay in the argument, and QEMU takes the last.
-# CONTROL=1 gives only the shorter delay. Needs QEMU.
-[ -n "${APART:-}" ] || APART=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-. "$(dirname "$0")/../lib/farm.bash"
-export SWARMBOOT_DATA=$W/n1
+# CONTROL=1 gives only the shorter delay.
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1; mkfifo monitor
 export DROPPED=; [ "$CONTROL" != 1 ] || DROPPED=',file.reconnect-delay=*'
 "$SB" run rc1 --commit rc2 -- sh -c 'exec qemu-system-x86_64 -m 32 -display none -nodefaults -S \

@@ -1,22 +1,23 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1503: L17, L11: --commit refuses a disk whose requests failed, "unless it was only slow", and `run` logs that trouble.
 # The node restarts cleanly under a job whose hypervisor does not reconnect (the plain URI, or libvirt before 9.2). Every later write of the
 # guest fails with EIO, and QEMU exits 0 as always. `run` has seen the restart, but logs no trouble, publishes the half-written disk and moves the tag.
 # Cause: cli/trouble.go knows that the guest never came back (unheard), but cli/run.go report asks only for a job that failed, and then as a mere stall.
-# CONTROL=1 leaves out the restart. Needs qemu-system-x86_64 and qemu-io.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-. "$(dirname "$0")/../lib/start-jobs.bash"
-node
+# CONTROL=1 leaves out the restart.
+. "${LIB:?}/preamble.bash"
+POLL=.02 MEMORY=256MiB
+name_origins $A; origin A; pub rc1 --tag latest
+node 1
 cat >job.sh <<'END'
 {
-  echo 'qemu-io virtio0 "write -P 0x5a 0 1M"'; sleep 3; touch half
+  echo 'qemu-io virtio0 "write -P 0x5a 0 1M"'; until grep -qs wrote guest.log; do sleep .05; done; touch half
   until [ -e go ]; do sleep .05; done
-  echo 'qemu-io virtio0 "write -P 0x5a 1M 1M"'; sleep 3; echo quit
+  echo 'qemu-io virtio0 "write -P 0x5a 1M 1M"'; echo quit
 } | timeout 60 qemu-system-x86_64 -S -nodefaults -display none -monitor stdio -drive "file=$SWARMBOOT_URI,format=raw,if=virtio" >guest.log 2>&1
 END
 timeout 90 "$SB" run rc1 --commit rc2 --tag latest -- sh job.sh >job.log 2>&1 & RUN=$!
 await 30 test -e half && grep -q '(qemu)' guest.log || broken "the guest"
-[ "$CONTROL" = 1 ] || { kill $NODE; wait $NODE; node; }
+[ "$CONTROL" = 1 ] || { stop 1; node 1; }
 touch go; wait $RUN; code=$?
 if [ $code != 0 ]; then
   [ "$CONTROL" = 0 ] || broken "the job"

@@ -1,13 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1805, docs/hosts.md: --commit refuses a disk whose guest's requests may have failed.
 # The node is away for longer than QEMU waits, and a write fails. It restarts once more before QEMU is back. `run --commit` publishes, and exits 0.
 # Cause: the node compared the guest's patience with the last break alone.
-# CONTROL=1 leaves the second restart out. Needs QEMU.
-[ -n "${APART:-}" ] || APART=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-. "$(dirname "$0")/../lib/farm.bash"
-export SWARMBOOT_DATA=$W/n1
+# CONTROL=1 leaves the second restart out.
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1; mkfifo monitor
 "$SB" run rc1 --commit rc2 -- sh -c 'exec qemu-system-x86_64 -m 32 -display none -nodefaults -S -pidfile pid \
   -drive "${0%reconnect-delay=*}reconnect-delay=8,id=d" -monitor stdio' '{drive}' <monitor >job.log 2>&1 & job=$!

@@ -1,12 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N63: one of two origins cannot record a commit's image. The other offers the guest's writes by then, so the commit must succeed,
 # and count one copy. CONTROL=1 leaves the fault out.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net --mount bash "$0" "$@"
-ip link set lo up || exit 2
-PORT=27630
-. "$(dirname "$0")/../lib/farm.bash"
-trap '{ umount -l sB/images; cleanup; } 2>/dev/null' EXIT
+. "${LIB:?}/preamble.bash"
 farm "$A" "$B"; origin A; origin B; pub rc1; node 1
 uri=$("$SB" attach rc1 --vm job --data n1) && qemu-io -f raw -c 'write 0 64k' "$uri" >/dev/null || broken write
 [ "$CONTROL" = 1 ] || { mount --bind sB/images sB/images && mount -o remount,bind,ro sB/images; } || broken mount

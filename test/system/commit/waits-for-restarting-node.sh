@@ -1,13 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2171, docs/hosts.md: at a job's end, `run` waits up to 15 s for a node that is restarting.
 # The node restarts while `run --commit` publishes the disk. The job exits 75, with no image.
 # Cause: only the detaches were repeated over a restart.
 # CONTROL=1 leaves the restart out.
-[ -n "${APART:-}" ] || APART=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-. "$(dirname "$0")/../lib/farm.bash"
-export SWARMBOOT_DATA=$W/n1
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
 commits() { "$SB" vms --json | jq -e "[.. | .pid? // empty] | index($job)"; }
 # shellcheck disable=SC2016

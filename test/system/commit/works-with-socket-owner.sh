@@ -1,15 +1,16 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1626: L17, L13: `run --commit` publishes a passed job's disk, and if that fails "you can commit it yourself" (hosts.md).
 # A member of the control group whose hypervisor runs as another user adds --socket-owner, as hosts.md says. The whole job runs and passes,
 # and then its commit fails with "permission denied". The member's own `commit` of the kept disk fails too, and so does the socket owner's.
 # Cause: node/disks/sockets.go listen gives even a kept disk's socket only to record.Owner, and node/commit Open reads through that socket.
-# CONTROL=1 leaves out --socket-owner. Needs qemu-io and setpriv.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-. "$(dirname "$0")/../lib/start-jobs.bash"
+# CONTROL=1 leaves out --socket-owner.
+. "${LIB:?}/preamble.bash"
+POLL=.02 MEMORY=256MiB
+name_origins $A; origin A; pub rc1 --tag latest
 chmod 755 "$W"; cp "$SB" swarmboot; SB=$W/swarmboot; chmod 755 "$SB"; chmod 644 sb.toml
 "$SB" keygen --from k --role publisher --out ci.key >/dev/null && chown 7001 ci.key && install -d -o 7001 job || broken keygen
 as() { local u=$1; shift; setpriv --reuid "$u" --regid "$u" --groups 7000 "$@"; }
-node --control-group 7000
+node 1 --control-group 7000
 [ "$CONTROL" = 1 ] && QEMU=7001 FLAG= || QEMU=7002 FLAG=--socket-owner=7002
 as 7001 "$SB" run rc1 --vm build $FLAG --commit rc2 --key ci.key -- \
   sh -ec 'echo "$SWARMBOOT_URI" >job/uri; for i in $(seq 200); do [ -e ended ] || sleep .1; done' >job.log 2>&1 & RUN=$!

@@ -1,13 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2160, promise 3: no other guest gets a guest's writes.
 # `detach --force` takes a resumed disk from a guest that has only read. After the next resume, that guest reconnects, and overwrites its successor's data.
 # Cause: the disk was kept again under its old socket's name.
 # CONTROL=1 adds --keep to the detach.
-[ -n "${APART:-}" ] || APART=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-. "$(dirname "$0")/../lib/farm.bash"
-export SWARMBOOT_DATA=$W/n1
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
 exits 0 attach rc1 --vm vm; exits 0 detach vm --keep
 socket=$("$SB" attach rc1 --vm vm --resume --json | jq -r .socket)

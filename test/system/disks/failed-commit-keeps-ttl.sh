@@ -1,13 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1800, docs/hosts.md: a resume that no write follows never shortens the time for which a disk is kept.
 # `run --resume --ttl 1h` writes nothing, and its commit fails or its disk is taken. The disk, once kept for 48 h, goes after 1 h.
 # Cause: only life.Disk.JobEnded gave the longer time back, and these jobs end by other rules.
 # CONTROL=1 leaves --ttl out.
-[ -n "${APART:-}" ] || APART=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-. "$(dirname "$0")/../lib/farm.bash"
-export SWARMBOOT_DATA=$W/n1
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; pub other; node 1
 ttl=(--ttl 1h); [ "$CONTROL" != 1 ] || ttl=()
 exits 1 run rc1 --vm vm --ttl 48h --keep-on-failure -- false

@@ -1,13 +1,12 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N842: Promise 5, W2, W4 ("So is one whose device has lost acknowledged writes since the host last started, however the node ended"). N1 and N290 are back for a node that
 # cannot read the boot ID, as under systemd's ProcSubset=pid. The device loses an acknowledged write, and the node restarts. The guest's flush succeeds, and it reads
 # older data with no error. The node logs no warning about its set-up. CASE=remount crashes the file system and mounts it again instead.
 # Cause: overlay/receipt.go, findReceipts, ignores every receipt when the boot ID is "", and overlay.go turns on writeThrough (N421's fix) only for a hidden mounting.
-# Usage: $0 PATH_TO_SWARMBOOT. Needs XFS. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves /proc whole.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../lib/farm.py" <<'PY'
-import sys; exec(open(sys.argv[2]).read())
-O = os.environ["SWARMBOOT_ORIGINS"] = "127.0.0.1:23190"
-origin(); until(lambda: sb("images", check=False).returncode == 0); image("a", 8)
+# CONTROL=1 leaves /proc whole.
+. "${LIB:?}/preamble.bash"
+in_python <<'PY'
+lone_origin(); image("a", 8)
 class Qemu:  # one process, which reconnects as with the forms that attach prints
     def __init__(q, path):
         q.p = sp.Popen(["qemu-io", "-t", "writeback", "--image-opts", f"driver=nbd,server.type=unix,server.path={path},reconnect-delay=5"], stdin=sp.PIPE, stdout=sp.PIPE, stderr=sp.STDOUT, bufsize=0)
@@ -23,16 +22,16 @@ class Qemu:  # one process, which reconnects as with the forms that attach print
         if q.p.poll() is not None: return "gone"
         q.p.stdin.write(line.encode() + b"\n"); return q.said()
 import ctypes, fcntl, glob
-sh("mkdir pool fs; mount -t tmpfs -o size=250M tmpfs pool; truncate -s 512M pool/dev; mkfs.xfs -q -K pool/dev; mount -o loop pool/dev fs"); mounts += [W + "/fs", W + "/pool"]
+sh("mkdir pool fs; mount -t tmpfs -o size=250M tmpfs pool; truncate -s 512M pool/dev; mkfs.xfs -q -K pool/dev; mount -o loop pool/dev fs")
 HARDENED = () if CONTROL else ("unshare", "-m", "sh", "-c", 'mount -t proc -o subset=pid proc /proc && exec "$@"', "-")
 def start():
     p = daemon("n", "node", "--listen", "127.0.0.1:23200", "--data", "fs/n", "--memory", "128MiB", "--no-keep-awake", prefix=HARDENED); until(lambda: status("fs/n")); return p
 n = start(); g = Qemu(json.loads(sb("attach", "a", "--vm", "v", "--data", "fs/n", "--json").stdout)["socket"])
 assert g.do("write -f -P 1 0 2M").startswith("wrote"); sh("sync -f fs"); assert g.do("write -P 2 0 2M").startswith("wrote")
 if os.environ.get("CASE") == "remount":
-    fd = os.open("fs", os.O_RDONLY); fcntl.ioctl(fd, 0x8004587D, struct.pack("I", 2)); os.close(fd); n.kill(); n.wait(); sh("umount fs; mount -o loop pool/dev fs")
+    sh("own fs"); fd = os.open("fs", os.O_RDONLY); fcntl.ioctl(fd, 0x8004587D, struct.pack("I", 2)); os.close(fd); n.kill(); n.wait(); sh("umount fs; mount -o loop pool/dev fs")
 else:
-    sh("cat /dev/zero >pool/filler 2>/dev/null; true")
+    sh("fill pool")
     for name in glob.glob("fs/n/vms/v/overlay/*.log"):  # this stands for the kernel's own write-back, and for the pressure that later drops clean pages
         fd = os.open(name, os.O_RDONLY); ctypes.CDLL(None).sync_file_range(fd, ctypes.c_int64(0), ctypes.c_int64(0), 7); os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_DONTNEED); os.close(fd)
     os.remove("pool/filler"); n.terminate(); n.wait()

@@ -1,11 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X102, promise 5: a node lost /dev/shm, and got a copy of a disk's folder from before its guest came. That guest read old bytes, since /proc hid it.
 # Cause: the fence let in any process whose start was unknown. CONTROL=1 hides nothing.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1; mkfifo commands
 socket=$("$SB" attach rc1 --vm vm --data n1 --json | jq -er .socket) || broken attach
 disk=driver=nbd,server.type=unix,server.path=$socket

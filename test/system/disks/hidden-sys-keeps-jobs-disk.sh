@@ -1,20 +1,19 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N661: L7 (a disk lasts over node restarts). A node is stopped cleanly and comes back with /sys hidden, and the file system is never unmounted.
 # A running job's disk is refused until the node can see /sys again.
 # Cause: the disk is unsynced, and without /sys nothing shows that its file system has not been mounted anew (State.Lost in internal/node/life/state.go).
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves /sys in sight.
+# CONTROL=1 leaves /sys in sight.
 # Open bug.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../lib/farm.py" <<'PY'
-import sys; exec(open(sys.argv[2]).read())
-O = os.environ["SWARMBOOT_ORIGINS"] = "127.0.0.1:23190"
-origin(); until(lambda: sb("images", check=False).returncode == 0); image("a", 8)
-sh("truncate -s 1G dev; mkfs.ext4 -q dev; mkdir fs; mount -o loop dev fs"); mounts.append(W + "/fs")
+. "${LIB:?}/preamble.bash"
+in_python <<'PY'
+lone_origin(); image("a", 8)
+sh("truncate -s 1G dev; mkfs.ext4 -q dev; mkdir fs; mount -o loop dev fs")
 def start(hidden):
     p = daemon("n", "node", "--listen", "127.0.0.1:23200", "--data", "fs/n", "--memory", "128MiB", "--no-keep-awake",
         prefix=("unshare", "-m", "sh", "-c", 'mount -t tmpfs none /sys && exec "$@"', "-") if hidden else ())
     until(lambda: status("fs/n")); return p
 def refusal(vm):
-    time.sleep(2); r = sb("detach", vm, "--keep", "--force", "--data", "fs/n", check=False); return r.returncode and r.stderr.strip()[-330:]
+    time.sleep(2); r = attempt("detach", vm, "--keep", "--force", "--data", "fs/n"); return r.returncode and r.stderr.strip()[-330:]
 n = start(False)
 job = daemon("job", "run", "a", "--vm", "job", "--data", "fs/n", "--", "sh", "-c", 'qemu-io -f raw -c "write 0 4k" "$SWARMBOOT_URI" >/dev/null && touch wrote; sleep 60')
 until(lambda: os.path.exists("wrote")); n.terminate(); n.wait(); n = start(not CONTROL); b = refusal("job")

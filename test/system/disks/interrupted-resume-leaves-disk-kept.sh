@@ -1,12 +1,12 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1420: hosts, A disk's life (a kept disk whose resume fails stays as it was). A job's script has `trap 'swarmboot detach VM' EXIT`, and its process group gets TERM
 # while `attach --resume` waits for the kept disk's last reader. Bash runs the trap at once. The resume exits 75, and the kept disk is deleted.
 # Cause: the command stays connected after TERM, so the node finishes the resume, and the clean-up is next in line.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 has the clean-up wait for the resume's exit.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../lib/farm.py" <<'PY'
-import sys; exec(open(sys.argv[2]).read())
-O = os.environ["SWARMBOOT_ORIGINS"] = "127.0.0.1:23190"; os.environ.update(SWARMBOOT_DATA="n0", SB=SB)
-origin(); until(lambda: sb("images", check=False).returncode == 0); image("a", 8); node(0); until(lambda: status("n0"))
+# CONTROL=1 has the clean-up wait for the resume's exit.
+. "${LIB:?}/preamble.bash"
+in_python <<'PY'
+os.environ.update(SWARMBOOT_DATA="n0", SB=SB)
+lone_origin(); image("a", 8); node(0); until(lambda: status("n0"))
 d = Disk("a", "v", "n0"); assert d.write(0, b"x" * 4096) == 0; d.s.close()
 d.connect(json.loads(sb("detach", "v", "--keep", "--json").stdout)["kept"]["socket"])  # someone looks at the kept disk
 script = ("trap exit TERM; " if CONTROL else "") + "trap '$SB detach v' EXIT; $SB attach a --vm v --resume; sleep 9"

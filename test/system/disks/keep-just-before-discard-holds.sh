@@ -1,20 +1,12 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X171, promise 5: a disk is deleted only as documented, and `detach --keep` on a kept disk leaves it. After a job's commit, run looks
 # whether someone has kept the disk, and then discards it. A `detach --keep` in between exits 0 with a URI, and the disk is deleted.
 # Cause: runCommand.end (internal/cli/run.go) makes two calls, keptAnew and the discard, and the first misses a keep that is still
 # being saved. strace only makes the gap easy to hit. CONTROL=1 keeps the disk before run looks.
-# Usage: $0 PATH_TO_SWARMBOOT, as root. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-. "$(dirname "$0")/../lib/start-store.bash"
-node() { ${AS:-} "$SB" node --listen "127.0.0.1:741$1" --data "$W/n$1" --memory 128MiB --no-keep-awake "${@:2}" 2>>"n$1.log" & PID[$1]=$!
-  await 15 "$SB" status --data "n$1" || broken "node $1"; }
-pub() { [ -e "$1.raw" ] || head -c "${SIZE:-4M}" /dev/urandom >"$1.raw"; await 20 sb publish "$1.raw" --force-raw --name "$1" "${@:2}" || broken "publish $1"; }
-disk() { curl -s --unix-socket n1/control.sock "http://localhost/v1/disks/$1" | jq -er "$2"; } # disk VM FILTER
-export HOME=$W XDG_CACHE_HOME=$W/cache TMPDIR=$W SWARMBOOT_CONFIG=$W/sb.toml SWARMBOOT_KEY=$W/k SWARMBOOT_DATA=$W/n1 SWARMBOOT_MONITOR=off
-: >sb.toml; sb keygen --out k || broken keygen
-
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
 strace -f -o trace -s 400 -e trace=write -e inject=write:delay_enter=100ms \
-  "$SB" run rc1 --vm vm --commit rc2 -- qemu-io -f raw -c 'write -P 7 0 64k' {uri} >job.log 2>&1 & job=$!
+  "$SB" run rc1 --vm vm --commit rc2 -- qemu-io -f raw -c 'write -P 7 0 64k' '{uri}' >job.log 2>&1 & job=$!
 await 20 disk vm .job || broken job
 if [ "$CONTROL" = 1 ]; then await 40 disk vm .kept || broken "no commit"
 else until grep -q 'discard..:true' trace; do kill -0 $job 2>/dev/null || right "run makes no such call"; done; fi

@@ -1,13 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X140, L1: after a node is killed and comes back with another /dev/shm, `detach` of an idle disk exits 75.
 # Cause: nothing is left to show that the last run served no reader whom it could not note.
 # CONTROL=1 keeps /dev/shm.
 # Open bug.
-[ -n "${APART:-}" ] || APART=1 exec unshare --net --mount bash "$0" "$@"
-ip link set lo up || exit 2
-PORT=7400
-. "$(dirname "$0")/../lib/farm.bash"
-mount -t tmpfs none /dev/shm || broken mount
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
 exits 0 attach rc1 --vm vm --data n1
 SIG=KILL stop 1

@@ -1,12 +1,11 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1131: hosts, A disk's life (a kept disk whose resume fails stays as it was). `attach --resume` gets KILL after the node has answered.
 # The clean-up's plain `detach` must leave the disk kept. ENDS lists the ways to end the command: a signal, or a closed output (PIPE).
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves out the resume.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../lib/farm.py" <<'PY'
-import sys; exec(open(sys.argv[2]).read())
+# CONTROL=1 leaves out the resume.
+. "${LIB:?}/preamble.bash"
+in_python <<'PY'
 import fcntl
-O = os.environ["SWARMBOOT_ORIGINS"] = "127.0.0.1:23190"
-origin(); until(lambda: sb("images", check=False).returncode == 0); image("a", 8); node(0); until(lambda: status("n0"))
+lone_origin(); image("a", 8); node(0); until(lambda: status("n0"))
 for end in os.environ.get("ENDS", "KILL HUP TERM PIPE").split():
     sb("attach", "a", "--vm", end, "--data", "n0"); sb("detach", end, "--keep", "--ttl", "720h", "--data", "n0")
     if not CONTROL:

@@ -1,10 +1,10 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N666: W2, W3, L5 (flushed writes survive a restart; --ttl deletes only an unused disk). Twelve guests start while the data file system has no inodes, which then come back.
 # All write and flush, on a healthy host, for longer than their --ttl. The node is stopped with TERM and started. It deletes some of the disks at once, under their connected guests.
 # The cause was that a client's marker that could not be made was never made later, so the restarted node took the disk for unused.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the inodes free.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../lib/farm.py" "$(realpath "$(dirname "$0")/../lib/inodes.py")" <<'PY'
-import sys; exec(open(sys.argv[2]).read()); exec(open(sys.argv[3]).read())
+# CONTROL=1 leaves the inodes free.
+. "${LIB:?}/preamble.bash"
+in_python inodes.py <<'PY'
 n = small_host(1024); vms = [f"v{i}" for i in range(12)]
 sockets = [attach(vm, "--ttl", "8s") for vm in vms]
 if not CONTROL: use_up_inodes()

@@ -1,11 +1,10 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N222: A node, its commands and its guests are all in one container. A guest keeps its disk over a kill of the node, and for no longer than it lives.
 # When the whole container is killed and started again, the disk is in doubt until it has a new guest.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../lib/farm.py" <<'PY'
-import sys; exec(open(sys.argv[2]).read())
-O = os.environ["SWARMBOOT_ORIGINS"] = "127.0.0.1:23190"; os.environ.update(SWARMBOOT_DATA="n", SB=SB)
-origin(); until(lambda: sb("images", check=False).returncode == 0); image("a", 8)
+. "${LIB:?}/preamble.bash"
+in_python <<'PY'
+os.environ.update(SWARMBOOT_DATA="n", SB=SB)
+lone_origin(); image("a", 8)
 def container(script):  # all that runs in it is killed when the script ends
     start = '''set -ex; mount -t tmpfs none /dev/shm
     start() { $SB node --listen 127.0.0.1:23200 --memory 128MiB --no-keep-awake 2>>n.log & node=$!; until $SB status >/dev/null 2>&1; do sleep .1; done; }

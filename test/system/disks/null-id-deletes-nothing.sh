@@ -1,10 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2320, docs/api.md: `id` makes `detach` act only on the disk with that ID, and an empty ID is refused.
 # No fault. A clean-up whose attach has failed sends the ID null, and deletes the disk that another job has written.
 # CONTROL=1 sends an empty string.
-PORT=${PORT:-23200}
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 call() { curl -s --unix-socket n1/control.sock "http://localhost/v1/$1" -d "$2"; }
 farm "$A"; origin A; pub rc1; node 1
 uri=$("$SB" attach rc1 --vm vm --data n1) || broken attach

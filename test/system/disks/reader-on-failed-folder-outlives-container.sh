@@ -1,22 +1,21 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1130: L3, L5 (only an unused disk is deleted). A guest connects while the WHOLE data folder takes no change, and only reads. The node dies, the folder is mended, and
 # the node comes back with a new /dev/shm. A plain `detach` must spare the disk. HOW=ext4, xfs or btrfs shuts that file system
 # down and mounts it again instead.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 keeps /dev/shm.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../lib/farm.py" <<'PY'
-import sys; exec(open(sys.argv[2]).read())
-O = os.environ["SWARMBOOT_ORIGINS"] = "127.0.0.1:23190"
-o = origin(); until(lambda: sb("images", check=False).returncode == 0); image("a", 8)
+# CONTROL=1 keeps /dev/shm.
+. "${LIB:?}/preamble.bash"
+in_python <<'PY'
+o = lone_origin(); image("a", 8)
 def start(data, *prefix):
     p = daemon("n", "node", "--listen", "127.0.0.1:23200", "--data", data, "--memory", "128MiB", "--no-keep-awake", prefix=prefix); until(lambda: status(data)); return p
 import fcntl
-HOW = os.environ.get("HOW", "immutable"); sh(f"truncate -s 400M fs.img; mkfs.{HOW.replace('immutable', 'ext4')} -q fs.img >/dev/null; mkdir fs; mount -o loop fs.img fs; mount -t tmpfs none /dev/shm"); mounts.append(W + "/fs")
+HOW = os.environ.get("HOW", "immutable"); sh(f"truncate -s 400M fs.img; mkfs.{HOW.replace('immutable', 'ext4')} -q fs.img >/dev/null; mkdir fs; mount -o loop fs.img fs; mount -t tmpfs none /dev/shm")
 n = start("fs/n"); path = json.loads(sb("attach", "a", "--vm", "v", "--json", "--data", "fs/n").stdout)["socket"]; sh("sync -f fs")
 if HOW == "immutable": sp.run("chattr -R +i fs/n", shell=True, stderr=sp.DEVNULL)
-else: fd = os.open("fs", os.O_RDONLY); fcntl.ioctl(fd, 0x8004587D, struct.pack("I", 1)); os.close(fd)
+else: sh("own fs"); fd = os.open("fs", os.O_RDONLY); fcntl.ioctl(fd, 0x8004587D, struct.pack("I", 1)); os.close(fd)
 guest = Disk.__new__(Disk); guest.connect(path); assert guest.read(0, 512)[0] == 0; n.kill(); n.wait()
 sp.run("chattr -R -i fs/n" if HOW == "immutable" else "umount fs; mount -o loop fs.img fs", shell=True, stderr=sp.DEVNULL)
 if not CONTROL: sh("mount -t tmpfs none /dev/shm")
-n = start("fs/n"); code = sb("detach", "v", "--data", "fs/n", check=False).returncode
+n = start("fs/n"); code = attempt("detach", "v", "--data", "fs/n").returncode
 finish(*((0, "the guest has its disk") if code == 75 else (1, f"WRONG: the guest runs, and detach exited {code}")))
 PY

@@ -1,11 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X102, promise 5: a disk's folder was replaced by a copy from before its guest came. The live guest reconnected, and read old bytes.
 # Cause: the guest's marker went with the folder, so the disk counted as unused.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1; mkfifo commands
 restore() { rm -r "n1/vms/$memory"; cp -a "$memory" n1/vms; node 1 3>&-; }
 for memory in kept lost; do

@@ -1,11 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X102, promise 5: a node that had lost /dev/shm served an older copy of its data folder to a live guest, which read old bytes.
 # A folder that is no copy must still be served without /dev/shm, and a whole copy with it.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1; mkfifo commands
 written() { [ "$(grep -c wrote "$how.log")" = "$1" ]; }
 write() { echo "write -f -P $1 0 64k" >&3; await 60 written "$1" || wrong "a sound disk is not served for write $1"; }

@@ -1,18 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X102, promise 5: "The node refuses a disk that has lost flushed data." While the node is stopped, a disk's folder is replaced by an
 # older copy. Its guest, which has stayed up, reconnects, and reads old bytes where it had flushed new ones, with no error.
 # Cause: the receipt of acknowledged writes is inside that folder (internal/disk/overlay), so it goes back with the data.
 # CONTROL=1 replaces the folder by a copy of the same age.
-# Usage: $0 PATH_TO_SWARMBOOT, as root. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-. "$(dirname "$0")/../lib/start-store.bash"
-node() { ${AS:-} "$SB" node --listen "127.0.0.1:741$1" --data "$W/n$1" --memory 128MiB --no-keep-awake "${@:2}" 2>>"n$1.log" & PID[$1]=$!
-  await 15 "$SB" status --data "n$1" || broken "node $1"; }
-stop() { local p; for p; do kill "-${SIG:-TERM}" "${PID[$p]}"; wait "${PID[$p]}"; done 2>/dev/null; }
-pub() { [ -e "$1.raw" ] || head -c "${SIZE:-4M}" /dev/urandom >"$1.raw"; await 20 sb publish "$1.raw" --force-raw --name "$1" "${@:2}" || broken "publish $1"; }
-disk() { curl -s --unix-socket n1/control.sock "http://localhost/v1/disks/$1" | jq -er "$2"; } # disk VM FILTER
-export HOME=$W XDG_CACHE_HOME=$W/cache TMPDIR=$W SWARMBOOT_CONFIG=$W/sb.toml SWARMBOOT_KEY=$W/k SWARMBOOT_DATA=$W/n1 SWARMBOOT_MONITOR=off
-: >sb.toml; sb keygen --out k || broken keygen
-
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1; sb attach rc1 --vm vm || broken attach; mkfifo commands
 qemu-io --image-opts "driver=nbd,server.type=unix,server.path=$(disk vm .socket),reconnect-delay=30" <commands >guest.log 2>&1 & guest=$!
 exec 3>commands; written() { [ "$(grep -c wrote guest.log)" = "$1" ]; }

@@ -1,12 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X102, promise 5: a node that has lost /dev/shm serves an older snapshot of its volume to a live guest, which reads old bytes.
 # Cause: nothing else that the node can see has outlasted the volume. CONTROL=1 leaves /dev/shm alone.
 # Stated limit.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 { mkdir fs && ln -s fs n1 && truncate -s 1G volume && mkfs.ext4 -q volume && mount -o loop volume fs; } || broken "the volume"
 farm $A; origin A; pub rc1; node 1
 socket=$("$SB" attach rc1 --vm vm --data n1 --json | jq -er .socket) || broken attach

@@ -1,8 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X175, promise 2: a restarted node takes pieces for durable whose blocks the device refused, if they share a large folio with a dirty block.
-# dd leaves the segment's pages as a killed node could, with the same bytes. CONTROL=1 leaves the dirty blocks out. Needs a loop device.
-PORT=7870
-. "$(dirname "$0")/../lib/farm.bash"
+# dd leaves the segment's pages as a killed node could, with the same bytes. CONTROL=1 leaves the dirty blocks out.
+. "${LIB:?}/preamble.bash"
 mkdir fs fs-under && mount -t tmpfs -o size=400M under fs-under && truncate -s 320M fs-under/dev && mkfs.xfs -q fs-under/dev &&
   mount -o loop fs-under/dev fs && mkdir n1 fs/cache && ln -s "$W/fs/cache" n1/cache || broken mount
 farm "$A"; origin A; SIZE=8M pub rc1; node 1 --cache-size 1GiB
@@ -16,7 +15,7 @@ xfs_bmap "$segment" | tr -c '0-9\n' ' ' | tail -n +2 | while read -r _ first las
 done >extents
 umount fs && fallocate -l 320M fs-under/dev && mount -o loop fs-under/dev fs || broken remount
 while read -r at length; do fallocate -p -o "$at" -l "$length" fs-under/dev; done <extents
-cat /dev/zero >fs-under/filler 2>/dev/null
+fill fs-under
 ! dd if=copy of="$segment" bs=1M skip=2 seek=2 count=1 conv=notrunc,fdatasync 2>dd.log || broken "the write did not fail"
 rm fs-under/filler
 [ "$CONTROL" = 1 ] || dd if=copy of="$segment" bs=4k skip=767 seek=767 count=1 conv=notrunc 2>dd.log || broken dd

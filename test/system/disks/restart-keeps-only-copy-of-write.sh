@@ -1,14 +1,12 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N428: Promise 5 (an acknowledged write survives the node's death; a restart cures a failed sync). On a nearly full btrfs (or ext4 with data=journal), the device
 # fails one sync and recovers. The writes are still in memory, and a restart with more room saves them. Here the restart destroys them, and refuses the disk until they are given up.
 # The cause was that File.Stored dropped the pages, which were the only copy.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the host its room.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../lib/farm.py" <<'PY'
-import sys; exec(open(sys.argv[2]).read())
-O = os.environ["SWARMBOOT_ORIGINS"] = "127.0.0.1:23190"
-origin(); until(lambda: sb("images", check=False).returncode == 0); image("a", 8)
+# CONTROL=1 leaves the host its room.
+. "${LIB:?}/preamble.bash"
+in_python <<'PY'
+lone_origin(); image("a", 8)
 sh("mkdir pool fs; mount -t tmpfs -o size=1100M tmpfs pool; truncate -s 1000M pool/dev; mkfs.btrfs -q -K pool/dev >/dev/null; mount -o loop,commit=120,nodiscard pool/dev fs")
-mounts += [W + "/fs", W + "/pool"]
 def start():
     p = daemon("n", "node", "--listen", "127.0.0.1:23200", "--data", "fs/n", "--memory", "128MiB", "--no-keep-awake"); until(lambda: status("fs/n")); return p
 def flush(): d.ask(3, 0, 0); return d.reply()[0]
@@ -20,9 +18,9 @@ for _ in range(100):  # only now, or write-back could save them first; and until
     if flush(): break
 else: finish(2, "the device failed no sync")
 n.kill(); n.wait(); d.s.close(); sh("mount -o remount,size=1100M pool")
-if not CONTROL: sh("fallocate -l $(($(df -B1 --output=avail fs | tail -1) - 8000000)) fs/filler")
+if not CONTROL: sh("own fs; fallocate -l $(($(df -B1 --output=avail fs | tail -1) - 8000000)) fs/filler")
 n = start(); sh("rm -f fs/filler; btrfs -q filesystem sync fs"); n.kill(); n.wait(); n = start()
-r = sb("attach", "a", "--vm", "v", "--resume", "--json", "--data", "fs/n", check=False)
+r = attempt("attach", "a", "--vm", "v", "--resume", "--json", "--data", "fs/n")
 if r.returncode: finish(1, "WRONG: with room again, " + r.stderr)
 d.s = socket.socket(socket.AF_UNIX); d.s.connect(json.loads(r.stdout)["socket"]); take(d.s, 18); d.s.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, 0)); take(d.s, 10)
 if d.read(0, len(data)) != (0, data): finish(1, "WRONG: the writes are gone")

@@ -1,11 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X22: A hypervisor that does not reconnect loses its disk when the node restarts. Here that is QEMU with the plain URI, which stands for
 # Firecracker, vhost-user-blk without `reconnect`, and libvirt before 9.2. Cause: a connection ends with the node's process.
-# CONTROL=1 leaves the restart out. Needs qemu-io.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
+# CONTROL=1 leaves the restart out.
 # Stated limit.
-PORT=26560
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1; uri=$("$SB" attach rc1 --vm guest --data n1) || broken attach
 mkfifo commands; qemu-io -f raw "$uri" <commands >guest.log 2>&1 & PID[guest]=$!; exec 3>commands
 echo 'read 0 4k' >&3; await 10 grep -q 'read 4096' guest.log || broken "the first read"

@@ -1,11 +1,11 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1424: hosts, A disk's life (a kept disk whose resume fails stays as it was). Two disks are kept for 30 days, and resumed with a shorter --ttl. The node is killed,
 # and its next run cannot know that the commands heard its answer. The clean-up's `detach` of one, or that time for the other, must keep each for 30 days again.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 gives the resumes no --ttl.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../lib/farm.py" <<'PY'
-import sys; exec(open(sys.argv[2]).read())
-O = os.environ["SWARMBOOT_ORIGINS"] = "127.0.0.1:23190"; os.environ["SWARMBOOT_DATA"] = "n0"
-origin(); until(lambda: sb("images", check=False).returncode == 0); image("a", 8); n = node(0); until(lambda: status("n0"))
+# CONTROL=1 gives the resumes no --ttl.
+. "${LIB:?}/preamble.bash"
+in_python <<'PY'
+os.environ["SWARMBOOT_DATA"] = "n0"
+lone_origin(); image("a", 8); n = node(0); until(lambda: status("n0"))
 for vm, ttl in ("cleaned", "1h"), ("left", "5s"):
     sb("attach", "a", "--vm", vm); sb("detach", vm, "--keep", "--ttl", "720h"); sb("attach", "a", "--vm", vm, "--resume", *([] if CONTROL else ["--ttl", ttl]))
 n.kill(); n.wait(); assert os.path.exists("n0/vms/left"), "it expired before the kill"

@@ -1,13 +1,13 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1480: hosts, A disk's life; CHANGELOG (a resume that "cannot print" leaves a kept disk kept). `attach --resume` finds its output closed, and the node stalls for 7 s
 # just then. No signal is sent. The command stops waiting after 5 s and fails, the disk stays resumed, and the clean-up's plain `detach` deletes it.
 # Cause: its wait for the node is bounded even without a signal.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 stalls the node for 2 s.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../lib/farm.py" <<'PY'
-import sys; exec(open(sys.argv[2]).read())
+# CONTROL=1 stalls the node for 2 s.
+. "${LIB:?}/preamble.bash"
+in_python <<'PY'
 import fcntl
-O = os.environ["SWARMBOOT_ORIGINS"] = "127.0.0.1:23190"; os.environ["SWARMBOOT_DATA"] = "n0"
-origin(); until(lambda: sb("images", check=False).returncode == 0); image("a", 8); n = node(0); until(lambda: status("n0"))
+os.environ["SWARMBOOT_DATA"] = "n0"
+lone_origin(); image("a", 8); n = node(0); until(lambda: status("n0"))
 d = Disk("a", "v", "n0"); assert d.write(0, b"x" * 4096) == 0; d.s.close(); sb("detach", "v", "--keep")
 out, full = os.pipe(); os.write(full, bytes(fcntl.fcntl(full, fcntl.F_SETPIPE_SZ, 4096)))  # the command stops at its result
 resume = sp.Popen([SB, "attach", "a", "--vm", "v", "--resume"], stdout=full); procs.append(resume)

@@ -1,7 +1,6 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X189: `drain --undo` exits 1 while the data folder is immutable, although a later repeat works. CONTROL=1 leaves the folder alone.
-PORT=7890
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 truncate -s 256M dev && mkfs.ext4 -q dev && mkdir fs && mount -o loop dev fs && mkdir fs/n1 && ln -s fs/n1 n1 || broken mount
 farm "$A"; origin A; node 1
 await 30 "$SB" drain --data n1 || broken drain

@@ -1,14 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1785: with one origin of two paused, every export and standalone run takes 2 s longer than in 0.5.0, and 12 s if the other
 # still has 0.5.0. Cause: Client.Hold waits for the silent origin after a refusal, and again at the release.
-# CONTROL=1 pauses no origin. SWARMBOOT_050 may name that release's program.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-[ -n "${ISOLATED:-}" ] || { unshare -n true || exit 2; ISOLATED=1 exec unshare -n bash "$0" "$@"; }
-ip link set lo up; PORT=27800
-. "$(dirname "$0")/../lib/farm.bash"
-export XDG_CACHE_HOME=$W/cache TMPDIR=$W
-
-SWARMBOOT_OLD=${SWARMBOOT_050:-} release 88dce62a
+# CONTROL=1 pauses no origin.
+. "${LIB:?}/preamble.bash"
+release 88dce62a
 SB=$OLD witnessed $A $B; origin A; BIN=$OLD origin B; pub rc1
 [ "$CONTROL" = 1 ] || kill -STOP "${PID[A]}"
 await 30 "$OLD" export rc1 first.raw || broken "0.5.0 cannot export"

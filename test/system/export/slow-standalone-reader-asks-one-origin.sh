@@ -1,12 +1,10 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1860: Over a slow link, a standalone guest got each piece from all three origins, and its reads took three times as long as in 0.5.0.
-# Cause: the fix of X146 asked any idle origin after 400 ms (internal/swarm/direct). CONTROL=1 has a fast link. Needs tc.
+# Cause: the fix of X146 asked any idle origin after 400 ms (internal/swarm/direct). CONTROL=1 has a fast link.
 # Timed.
 # Runs alone.
-[ -n "${INSIDE:-}" ] || INSIDE=1 exec unshare --net --mount bash "$0" "$@"
-PORT=7760
-. "$(dirname "$0")/../lib/farm.bash"
-ip link set lo up mtu 1500 || broken network
+. "${LIB:?}/preamble.bash"
+ip link set lo mtu 1500 || broken network
 farm "$A" "$B" "$C"; origin A; origin B; origin C; SIZE=16M pub rc1
 rate=1mbit; [ "$CONTROL" = 1 ] && rate=100mbit
 tc qdisc add dev lo root tbf rate $rate burst 16kb latency 100ms || broken tc

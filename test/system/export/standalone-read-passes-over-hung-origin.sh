@@ -1,10 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X146: A standalone guest's read waited until the link to a hung origin was given up, after 10 s, although the other origin was idle.
 # CONTROL=1 pauses nothing.
-PORT=7670
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm "$A" "$B"; origin A; origin B; SIZE=16M pub rc1
-export XDG_CACHE_HOME=$W/cache
 "$SB" run rc1 --standalone -- sh -c 'echo "$SWARMBOOT_URI" >uri; until [ -e end ]; do sleep .1; done' 2>run.log & job=$!
 await 30 test -s uri || broken run
 qemu-io -r -f raw "$(cat uri)" -c 'read 0 2M' >io.log || broken read

@@ -1,12 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X141: a standalone run cannot start without an origin, even with every piece cached.
 # Cause: its cache holds no names.
 # CONTROL=1 leaves the origin up.
 # Open bug.
-[ -n "${APART:-}" ] || APART=1 exec unshare --net --mount bash "$0" "$@"
-ip link set lo up || exit 2
-PORT=7400
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1
 job=(run rc1 --standalone --cache-dir c -- qemu-img compare -f raw -F raw rc1.raw '{uri}')
 "$SB" "${job[@]}" >job.log 2>&1 || broken "the first run"

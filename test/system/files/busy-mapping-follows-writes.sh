@@ -1,14 +1,10 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X172, promise 1: a mapping that is read without pause has each write through the socket once that has returned, also after the
 # file has got a new server. A write waits for a server that is stopped.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
-. "$SRC/test/system/lib/file.bash"
-timeout 200 python3 - "$URI" "$(server)" <<'END' || wrong "see above"
+. "$LIB/file.bash"
+timeout 200 python3 - "$URI" "$(file_server)" <<'END' || wrong "see above"
 import mmap, os, signal, subprocess, sys, threading
 pages, server = mmap.mmap(os.open("fs.raw", os.O_RDONLY), 0, prot=mmap.PROT_READ), int(sys.argv[2])
 def write(n): subprocess.run(["qemu-io", "-f", "raw", "-t", "writeback", "-c", f"write -q -P {n} 0 64k", sys.argv[1]], check=True, timeout=60)

@@ -1,13 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X172, promise 1: a --file had lost both its processes. A write through the socket returned, though a child of the file's opener still had it mapped.
 # Cause: the write waited only for the processes that had opened the file.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
-. "$SRC/test/system/lib/file.bash"
+. "$LIB/file.bash"
 child=$(python3 -c '
 import mmap, os, time
 pages = mmap.mmap(os.open("fs.raw", os.O_RDONLY), 4096, prot=mmap.PROT_READ); pages[0]

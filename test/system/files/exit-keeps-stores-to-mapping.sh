@@ -1,14 +1,10 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2250, promise 1: a program stores to a mapped --file, and exits while the node is paused. Some of its stores are lost.
 # Cause: the kernel writes them back in the name of the exiting process, whose requests the file's server gave up.
 # CONTROL=1 leaves the node running.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
-. "$SRC/test/system/lib/file.bash"
+. "$LIB/file.bash"
 exec 4<fs.raw
 python3 -c '
 import mmap, os, time

@@ -1,13 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2461: a disk's folder was copied back while nobody had its file open, and the node lost /dev/shm. Every open of the file then hung for
 # ten minutes and failed, even after `attach --resume`. Cause: the file's server was older than the copy. CONTROL=1 keeps /dev/shm.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
-. "$SRC/test/system/lib/file.bash"
+. "$LIB/file.bash"
 qemu-io -f raw -c 'write -q -f -P 1 0 4k' fs.raw || broken write
 await 60 sh -c "'$SB' vms --data n1 --json | jq -e '.[0].clients == 0'" || broken "the file stays open"
 stop 1; cp -a n1 copy
@@ -21,7 +17,7 @@ coproc GUEST { exec python3 -uc '
 import os, time
 os.pwrite(os.open("fs.raw", os.O_RDWR | os.O_DSYNC), b"2", 0); print(); time.sleep(600)'; }
 guest=$!; read -rt 60 _ <&"${GUEST[0]}" || broken guest
-old=$(server); stop 1; : >n1.log; restore
+old=$(file_server); stop 1; : >n1.log; restore
 await 60 sh -c "[ \$(grep -c 'is a copy' n1.log) -ge 3 ] || ! kill -0 $old" || broken "the server does not come back"
 kill -0 "$old" || wrong "a new server gives the copy to a guest that is older"
 kill $guest; wait $guest 2>/dev/null

@@ -1,13 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2161, docs/hosts.md: at a job's end, `run` waits up to 15 s for a node that is restarting.
 # A job closes its {file} and exits 0 while the node is down. `run` says that the file's server is a leftover, and exits 1.
 # Cause: it went by the clients that it had last seen, among which was that server.
 # CONTROL=1 has the node back before the job ends.
-[ -n "${APART:-}" ] || APART=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-. "$(dirname "$0")/../lib/farm.bash"
-export SWARMBOOT_DATA=$W/n1
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
 mkfifo go
 job() { # The sleep lets `run` see the file's server, without which the bug hides.

@@ -1,13 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2163, docs/hosts.md: a job's processes end at once if `run` is killed.
 # A job that has resumed an attached disk is killed. Its file stays mounted, with two processes, and the VM's `attach --socket` is refused.
 # Cause: the file's server ended only with the disk.
 # CONTROL=1 sends TERM.
-[ -n "${APART:-}" ] || APART=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-. "$(dirname "$0")/../lib/farm.bash"
-export SWARMBOOT_DATA=$W/n1
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
 exits 0 attach rc1 --vm vm --socket vm.sock
 "$SB" run rc1 --vm vm --resume --file disk -- sh -c 'touch started; sleep 600' 2>run.log & job=$!

@@ -1,13 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2167, docs/hypervisors.md: if `serve-files` dies while the node runs, the guest goes on.
 # The server is killed again and again under large writes. One of them fails with EIO, which is no trouble of the disk's.
 # Cause: the kernel fails a request if the reader is killed while pages of its buffer are still being faulted in.
 # CONTROL=1 leaves the kills out.
-[ -n "${APART:-}" ] || APART=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-. "$(dirname "$0")/../lib/farm.bash"
-export SWARMBOOT_DATA=$W/n1
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; SIZE=16M pub rc1; node 1
 cat >guest.py <<'END'
 import concurrent.futures, os, subprocess, sys, time

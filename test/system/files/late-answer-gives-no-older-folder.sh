@@ -1,17 +1,13 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2580, promise 5: as in N2561, but the node was killed between the new server's dial and its question about the guest's age.
 # The next run had no disk to judge by, and the server never asked again. CONTROL=1 lets the first run answer.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
-. "$SRC/test/system/lib/file.bash"
+. "$LIB/file.bash"
 stop 1; cp -a n1/vms/vm .; node 1
 exec 3<>fs.raw 4<fs.raw; echo -n mine >&3 && sync fs.raw || broken write
 stop 1
-old=$(server); holder=$(($(ps -o ppid= -p "$old"))); kill -STOP $holder; kill -9 "$old"
+old=$(file_server); holder=$(($(ps -o ppid= -p "$old"))); kill -STOP $holder; kill -9 "$old"
 await 60 sh -c "! ps -Lo stat= -p $old | grep -v Z" || broken "the server stays"
 rm -r n1/vms/vm; mv vm n1/vms; node 1 3>&- 4<&-
 if [ "$CONTROL" = 0 ]; then

@@ -1,16 +1,12 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2561, promise 5: a file's server was killed, and the next one came only after the node had opened an older copy of the disk's folder.
 # The guest then read old bytes. Cause: that server asked whether the disk was whole only if it had missed the node. CONTROL=1 restores nothing.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
-. "$SRC/test/system/lib/file.bash"
+. "$LIB/file.bash"
 stop 1; cp -a n1/vms/vm .; node 1
 connected() { "$SB" vms --data n1 --json | jq -e ".[0].clients == $1"; }
-kill_server() { local old; old=$(server); holder=$(($(ps -o ppid= -p "$old"))); kill -STOP $holder; kill -9 "$old"; await 60 sh -c "! ps -Lo stat= -p $old | grep -v Z"; }
+kill_server() { local old; old=$(file_server); holder=$(($(ps -o ppid= -p "$old"))); kill -STOP $holder; kill -9 "$old"; await 60 sh -c "! ps -Lo stat= -p $old | grep -v Z"; }
 for first in node server; do # the node that stops last knows of no guest
 	exec 3<>fs.raw 4<fs.raw; echo -n mine >&3 && sync fs.raw || wrong "a new guest cannot write"
 	if [ $first = node ]; then stop 1; kill_server; else kill_server; await 60 connected 0; stop 1; fi

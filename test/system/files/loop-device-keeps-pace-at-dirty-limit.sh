@@ -1,4 +1,4 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1726: H10, E4: `{file}` serves loop devices, and a standalone run works on any machine.
 # No fault. A job in a cgroup (v2) with 200 MiB mounts `{file}` and writes a large file there. The disk then takes 40 kB/s or less, so the job all but hangs.
 # An ordinary node does the same once the loop device's pages reach the host's own limit of dirty pages, as with a low vm.dirty_bytes.
@@ -7,9 +7,8 @@
 # The host is an emulated guest, so this machine's settings stay as they are. It needs the guest of test/linuxguest/build.
 # Open bug.
 # Shows only sometimes.
-SB=$(realpath "$1") guest=${XDG_CACHE_HOME:-$HOME/.cache}/swarmboot-linuxguest
-W=$(mktemp -d)
-trap 'rm -rf "$W"' EXIT
+. "${LIB:?}/preamble.bash"
+guest=$DOWNLOADS/swarmboot-linuxguest
 { mkdir "$W/root" && cd "$W/root" && cpio --quiet -i <"$guest/initrd" && cp "$SB" bin/swarmboot; } || exit 2
 ldd "$SB" 2>/dev/null | grep -o '/[^ ]*' | xargs -r cp -L --parents -t .
 cat >job <<'END'
@@ -44,5 +43,5 @@ limit=200M; [ "$CONTROL" != 1 ] || limit=max
 timeout 90 qemu-system-x86_64 -accel tcg -smp 2 -m 3G -nodefaults -display none -serial stdio -no-reboot -kernel "$guest/vmlinuz" -initrd initrd \
 	-append "console=ttyS0 quiet panic=-1 no_timer_check LIMIT=$limit" -drive file=device,format=raw,if=virtio,cache=unsafe </dev/null >console 2>&1
 read -r _ moved throttled _ < <(grep ^RESULT console) || { tail console; exit 2; }
-if [ "$moved" -lt 1000 ] && [ "$throttled" -gt 0 ]; then echo "WRONG: the disk took $moved KiB in 10 s; throttled threads of the node: $throttled"; exit 1; fi
-echo "right: the disk took $moved KiB in 10 s"
+if [ "$moved" -lt 1000 ] && [ "$throttled" -gt 0 ]; then wrong "the disk took $moved KiB in 10 s; throttled threads of the node: $throttled"; fi
+right "the disk took $moved KiB in 10 s"

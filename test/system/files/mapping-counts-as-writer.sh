@@ -1,12 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X115: a program that stored to a mapped --file kept no other writer out, and could itself write beside another.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
-. "$SRC/test/system/lib/file.bash"
+. "$LIB/file.bash"
 python3 - <<'END' || wrong "see above"
 import mmap, os, subprocess
 def other_writes(): return subprocess.call("echo other | dd of=fs.raw bs=4k seek=9 conv=notrunc status=none", shell=True) == 0

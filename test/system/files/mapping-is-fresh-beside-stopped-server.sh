@@ -1,13 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X172, promise 1: while a file's server was stopped, a mapping missed a write through the socket that had returned.
 # The write must wait, also over a restart of the node. If the file has lost both its processes, it waits until that is closed and unmounted.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
-. "$SRC/test/system/lib/file.bash"
+. "$LIB/file.bash"
 coproc READER { exec python3 -uc '
 import mmap, os, sys
 pages = mmap.mmap(os.open("fs.raw", os.O_RDONLY), 4096, prot=mmap.PROT_READ)
@@ -22,9 +18,9 @@ waits() {
 	: >n1.log
 }
 write 1; ends; sees 1
-kill -STOP "$(server)"; write 2; waits "the server is stopped"
+kill -STOP "$(file_server)"; write 2; waits "the server is stopped"
 SIG=KILL stop 1; wait "$writer"; node 1; write 3; waits "the node has restarted"
-kill -CONT "$(server)"; ends; sees 3
+kill -CONT "$(file_server)"; ends; sees 3
 kill_both; write 4; waits "the file has no server"
 kill "$reader"; umount -l fs.raw; ends
 right "no write has returned before the mapping had it"

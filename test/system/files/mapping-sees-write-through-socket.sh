@@ -1,11 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X172, promise 1: a program has mapped a --file, and has read its start. It still sees the old bytes after a flushed write through the socket.
 # Cause: the kernel asks the file's server nothing once a page is mapped. CONTROL=1 writes through the file.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net --mount bash "$0" "$@"
-ip link set lo up || exit 2
-PORT=7400
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm "$A"; origin A; pub rc1; node 1
 target=$("$SB" attach rc1 --vm vm --data n1 --file disk.raw --json | jq -er .uri) || broken attach
 [ "$CONTROL" = 0 ] || target=disk.raw

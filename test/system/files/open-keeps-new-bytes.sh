@@ -1,25 +1,11 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1506: R1, H10: a guest reads its own writes, also through `--file`.
 # With no fault at all, a program reads the old bytes after its write has returned, while a second program opens the file and stores
 # to other pages through mmap. The node has the new bytes, and the old ones stay in the page cache. An ordinary file never does this.
 # Cause: file.Open (node/diskpath/file.go) never sets FOPEN_KEEP_CACHE, so every open drops the pages of others' writes that are under
-# way, and a read refills them before the write has landed. With CONTROL=1 the second program opens the file only once. Needs FUSE.
-[ -n "$INSIDE" ] || INSIDE=1 exec unshare --net --mount "$0" "$(realpath "$1")"
-ip link set lo up || exit 2
-export SB=$1
-W=$(mktemp -d)
-trap '{ "$SB" detach v --data n --force --discard; kill -9 $(jobs -pr); wait; cd /; rm -rf "$W"; } >/dev/null 2>&1' EXIT
-cd "$W" || exit 2
-echo 'origins = ["127.0.0.1:7000"]' >sb.toml
-export SWARMBOOT_CONFIG=$W/sb.toml SWARMBOOT_KEY=$W/key SWARMBOOT_MONITOR=off TMPDIR=$W
-await() { for _ in $(seq 400); do "$@" >/dev/null 2>&1 && return; sleep .05; done; echo "set-up failed: $*"; exit 2; }
-"$SB" keygen --out key >/dev/null 2>&1 || exit 2
-"$SB" origin --listen 127.0.0.1:7000 --store store 2>origin.log &
-await "$SB" images
-head -c 8M /dev/urandom >base.raw
-"$SB" publish base.raw --format raw --name base >/dev/null 2>&1 || exit 2
-"$SB" node --listen 127.0.0.1:7001 --data n --memory 256MiB 2>node.log &
-await "$SB" status --data n
+# way, and a read refills them before the write has landed. With CONTROL=1 the second program opens the file only once.
+. "${LIB:?}/preamble.bash"
+name_origins $A; origin A; SIZE=8M pub base; MEMORY=256MiB node 1
 
 cat >use.py <<'END'
 import mmap, os, sys, time
@@ -45,7 +31,7 @@ if wrong:
 END
 cp base.raw ordinary.raw
 [ -z "$(python3 use.py ordinary.raw 2)" ] || exit 2
-"$SB" attach base --vm v --data n --overlay-limit 64MiB --file disk.raw >/dev/null || exit 2
+"$SB" attach base --vm v --overlay-limit 64MiB --file disk.raw >/dev/null || exit 2
 seen=$(python3 use.py disk.raw 15) || exit 2
-[ -z "$seen" ] || { echo "WRONG: $seen"; exit 1; }
-echo "right: every write was read back"
+[ -z "$seen" ] || wrong "$seen"
+right "every write was read back"

@@ -1,13 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2172, docs/hypervisors.md: a writer keeps others out until it closes the file.
 # While one process had a --file open for reading, others could not take turns at writing through the file and the disk's socket.
-[ -n "${APART:-}" ] || APART=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
-. "$SRC/test/system/lib/file.bash"
+. "$LIB/file.bash"
 write() { qemu-io -f raw -c "write -P $1 0 4k" "$2" >io.log 2>&1; }
 unwritten() { "$SB" disks --data n1 --json | jq -e '[.. | .role? // empty] | length > 0 and all(. != "writer")'; }
 mkfifo opened; (exec 3<fs.raw; echo >opened; exec sleep 300) & read -r <opened

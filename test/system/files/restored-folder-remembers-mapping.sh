@@ -1,13 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2562, promise 1: a disk's folder was replaced by a whole copy while its file was mapped, and that file's server was stopped.
 # The mapping then missed a write through the socket. Cause: the copy lacked the lease. CONTROL=1 restores nothing.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
-. "$SRC/test/system/lib/file.bash"
+. "$LIB/file.bash"
 stop 1; cp -a n1/vms/vm .; node 1
 coproc READER { exec python3 -uc '
 import mmap, os, sys
@@ -15,7 +11,7 @@ pages = mmap.mmap(os.open("fs.raw", os.O_RDONLY), 4096, prot=mmap.PROT_READ)
 for _ in sys.stdin: print(pages[:8].hex())'; }
 look() { echo >&"${READER[1]}"; read -rt 60 got <&"${READER[0]}" || broken reader; }
 look; before=$got
-old=$(server); kill -STOP "$old"; stop 1
+old=$(file_server); kill -STOP "$old"; stop 1
 [ "$CONTROL" = 1 ] || { rm -r n1/vms/vm; mv vm n1/vms; }
 node 1
 qemu-io -f raw -c 'write -q -f -P 7 0 4k' "$URI" & writer=$!

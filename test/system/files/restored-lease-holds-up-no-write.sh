@@ -1,13 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2560: a node's folder was copied while a program had a --file mapped, and was later put back. A write through the socket then hung,
 # though nobody had the file open. Cause: the copy brought back a lease that had been released. CONTROL=1 restores nothing.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
-. "$SRC/test/system/lib/file.bash"
+. "$LIB/file.bash"
 coproc READER { exec python3 -uc '
 import mmap, os, time
 pages = mmap.mmap(os.open("fs.raw", os.O_RDONLY), 4096, prot=mmap.PROT_READ); print(pages[0]); time.sleep(600)'; }

@@ -1,13 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2460, promise 1: a mapping kept its old bytes after a write through the socket had returned, if the disk had a second file.
 # Cause: the server dropped the pages of the first mount with that socket, which need not be its own. CONTROL=1 leaves the other file out.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
-. "$SRC/test/system/lib/file.bash"
+. "$LIB/file.bash"
 attach() { "$SB" attach rc1 --vm vm --data n1 --file fs2.raw --resume >/dev/null || broken "the second attach"; }
 file=fs.raw; [ "$CONTROL" = 1 ] || { attach; file=fs2.raw; }
 coproc READER { exec python3 -uc '

@@ -1,14 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1847, promise 1: a program keeps a --file open, and reads it with sendfile. It gets the old bytes after a flushed write through the socket.
 # Cause: without O_DIRECT, the kernel splices from the page cache, whatever the server has asked for. CONTROL=1 writes through the file.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net --mount bash "$0" "$@"
-ip link set lo up || exit 2
-PORT=7400
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm "$A"; origin A; pub rc1
 node 1
-trap '{ "$SB" detach vm --data n1 --force; cleanup; } >/dev/null 2>&1' EXIT
 "$SB" attach rc1 --vm vm --data n1 --file fs.raw --json >disk.json || broken attach
 target=$(jq -r .uri disk.json); [ "$CONTROL" = 0 ] || target=fs.raw
 python3 -c '

@@ -1,13 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2161, docs/hosts.md: a restart of the node only pauses the guest.
 # A job closes its file and exits 0 after a restart of the node, before the file's server has reconnected. `run` calls that server a leftover,
 # or ends it so early that `--commit` refuses the disk.
 # CONTROL=1 does not hold the server back.
-[ -n "${APART:-}" ] || APART=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-. "$(dirname "$0")/../lib/farm.bash"
-export SWARMBOOT_DATA=$W/n1
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
 mkfifo go
 # shellcheck disable=SC2016

@@ -1,13 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X133, promise 5: once a file's holder had been killed, nothing replaced it, and any later end of the server lost the open file.
 # CONTROL=1 kills only servers.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
-. "$SRC/test/system/lib/file.bash"
+. "$LIB/file.bash"
 # A process takes its name once it heeds signals. Before its exec, a fork has its parent's.
 named() { local all; all=$(pgrep --ns $$ --nslist net -r R,S,D -x "$1") && [ "$(wc -w <<<"$all")" = 1 ] && [ "$all" != "${2:-}" ] && echo "$all"; }
 end() {

@@ -1,15 +1,11 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X133: an open --file was lost if its server was killed while the node was down. It must go on, unless the disk has lost writes meanwhile.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
-. "$SRC/test/system/lib/file.bash"
-replaced() { local now; now=$(server) && [ "$now" != "$1" ]; }
+. "$LIB/file.bash"
+replaced() { local now; now=$(file_server) && [ "$now" != "$1" ]; }
 # The new server has tried the node by the time that it lets a killed reader go.
-kill_server() { local old; old=$(server); kill -9 "$old"; await 30 replaced "$old" || wrong "the file has no server"; timeout --foreground -s KILL 1 head -c 1 <&4; }
+kill_server() { local old; old=$(file_server); kill -9 "$old"; await 30 replaced "$old" || wrong "the file has no server"; timeout --foreground -s KILL 1 head -c 1 <&4; }
 exec 3<>fs.raw 4<fs.raw; echo -n first >&3
 stop 1; cp -a n1/vms/vm copy; kill_server; node 1 3>&- 4>&-
 [ "$(head -c 5 <&4)" = first ] || wrong "the file is lost"

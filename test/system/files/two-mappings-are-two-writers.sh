@@ -1,12 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X115: two programs that had both mapped a --file before either's stores were written back could both write to it.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
-. "$SRC/test/system/lib/file.bash"
+. "$LIB/file.bash"
 python3 - <<'END' || wrong "see above"
 import mmap, os
 def mapped(): return mmap.mmap(os.open("fs.raw", os.O_RDWR), 4096)

@@ -1,17 +1,13 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2462: a file is served without root, and is then given to another user, as libvirt does. Once a program has mapped it,
 # a write through the socket waits until the file is closed. Cause: the server drops the pages by having the file opened.
 # Here root gives up its right to read every file. CONTROL=1 leaves the owner alone.
 # Open bug.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
 cp "$SB" sb; SB=$W/sb
 setpriv --bounding-set -dac_override,-dac_read_search "$SB" attach rc1 --vm vm --data n1 --file fs.raw >/dev/null || broken attach
-. "$SRC/test/system/lib/file.bash"
+. "$LIB/file.bash"
 coproc READER { exec python3 -uc '
 import mmap, os, time
 pages = mmap.mmap(os.open("fs.raw", os.O_RDONLY), 4096, prot=mmap.PROT_READ); print(pages[0]); time.sleep(600)'; }

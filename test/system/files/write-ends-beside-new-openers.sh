@@ -1,13 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2463: a write through the socket hung until the file was closed, if a new process read the file through the cache at that moment.
 # Cause: the newcomer's lease replaced the one that had just been recalled, and the server missed that recall. CONTROL=1 has no newcomers.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
-. "$SRC/test/system/lib/file.bash"
+. "$LIB/file.bash"
 nice python3 -c '
 import mmap, os, sys
 def look():

@@ -1,10 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2141, docs/publishing.md: `gc --keep-last` keeps the newest releases. A `publish --store` is killed while the store's origin is
 # paused, and the farm has given its name to other bytes. It becomes rc1.conflict-DIGEST, for which gc removes the real rc1.
 # CONTROL=1 leaves that publish out.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-PORT=21410
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 witnessed $A $B; origin A; origin B; pub rc0; head -c 1M /dev/urandom >other.raw
 kill -STOP "${PID[A]}"; pub rc1 --to $B --min-origins 1
 if [ "$CONTROL" != 1 ]; then

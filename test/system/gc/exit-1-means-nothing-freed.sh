@@ -1,14 +1,15 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1655: Promise 7: a command that exits 1 has changed nothing. C13: gc deletes nothing if a needed record is unreadable.
 # One origin has a damaged record of a live image. A plain `gc` exits 1 and says "nothing was deleted". But it has emptied the trash in
 # the log, and the other origin has deleted the removed image's data.
 # Cause: originapi/collect.go: collector.free orders the sweep without the dry run that retire makes first, and Client.Collect turns
 # an error into exit 75 only if names were removed.
-. "$(dirname "$0")/../lib/start-stages.bash"
+. "${LIB:?}/preamble.bash"
+POLL=.05
 
-origin A; origin B
+farm $A $B; origin A; origin B
 head -c 8M /dev/urandom >rc1.raw; head -c 1M /dev/urandom >rc2.raw
-await 20 "$SB" publish rc1.raw --format raw --name rc1 || broken "publish rc1"
+pub rc1
 { "$SB" publish rc2.raw --format raw --name rc2 && "$SB" rm rc1; } >p.log 2>&1 || broken "publish rc2"
 [ "$CONTROL" = 1 ] || printf XXXX | dd of=sB/images/rc2.json bs=1 seek=60 conv=notrunc status=none
 stored() { cat s[AB]/packs/* | wc -c; }; before=$(stored)

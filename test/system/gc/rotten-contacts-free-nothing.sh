@@ -1,10 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N701, promise 6: a host keeps a disk through B while A is down, and is switched off. B dies, and the operator goes on with A alone.
-# Taking B out of `peers` must not be enough for that, and after `forget --force`, gc must not free the disk's removed image. Needs qemu-img.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-PORT=27420
-. "$(dirname "$0")/../lib/farm.bash"
-farm $A $B; origin A; origin B; export SWARMBOOT_DATA=$W/n1; slow=(--read-patience 3s --background-rate 64KiB)
+# Taking B out of `peers` must not be enough for that, and after `forget --force`, gc must not free the disk's removed image.
+. "${LIB:?}/preamble.bash"
+farm $A $B; origin A; origin B; slow=(--read-patience 3s --background-rate 64KiB)
 SIZE=16M pub rc1; stop A; node 1 "${slow[@]}"
 "$SB" attach rc1 --vm job >/dev/null 2>&1 && uri=$("$SB" detach job --keep) || broken attach; stop 1 B; rm -r sB
 farm $A; origin A; exits 75 rm rc1; exits 0 forget $B --force; exits 0 forget --lost-history

@@ -1,27 +1,23 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1520: C11 and promise 6: uploads lose nothing to gc, and a bootable image has its reused pieces.
 # While `publish rc2.qcow2 --base rc1 --early` compresses, a routine `gc --keep-last 1` removes rc1 and frees the pieces that rc2 takes over.
 # The publish says `bootable`, a waiting job starts and gets I/O errors, and the name is spent on an image that no repeat can finish.
 # Cause: a lease keeps only what Find and Offer have named, and a delta names none of its base's pieces. Upload.ReadAhead and
 # Origin.readAhead do not call Lease.Keep for the base. Without --early the upload is lost too, and exits 1.
-. "$(dirname "$0")/../lib/start-stages.bash"
-node() { "$SB" node --listen 127.0.0.1:7010 --data n --memory 256MiB "$@" 2>>n.log & PID[n]=$!; await 10 "$SB" status --data n || broken node; }
-stage() { "$SB" images --json 2>/dev/null | jq -r --arg n "$1" '.. | objects | select(.name? == $n and has("stage")) | .stage'; }
-safe() { [ "$(stage "$1")" = safe ]; }
-# start NAME ARG... publishes in the background.
-start() { : >"$1.log"; "$SB" publish --name "$@" >"$1.out" 2>"$1.log" & PID[$1]=$!; }
-bootable() { grep -q '^bootable' "$1.log"; }
+. "${LIB:?}/preamble.bash"
+. "$LIB/stages.bash"
+POLL=.05 MEMORY=256MiB
 
-origin A; origin B
+farm $A $B; origin A; origin B
 head -c 20M /dev/urandom >rc1.raw; truncate -s 220M rc1.raw; head -c 1M /dev/urandom >nightly.raw
-await 20 "$SB" publish rc1.raw --format raw --name rc1 || broken "publish rc1"
+pub rc1
 "$SB" publish nightly.raw --format raw --name nightly >nightly.log 2>&1 || broken "publish nightly"
 head -c 150M /dev/urandom | base64 -w 0 >change
 { qemu-img create -q -f qcow2 -b rc1.raw -F raw rc2.qcow2 && qemu-io -c "write -s change 20M 200M" rc2.qcow2; } >/dev/null || broken overlay
 qemu-img rebase -u -F raw -b "rc1@$("$SB" publish rc1.raw --format raw --name rc1 2>/dev/null | tail -n 1)" rc2.qcow2 || broken rebase
 head -c 20M rc1.raw | cat - change >want; rm rc1.raw change # this machine has only the overlay
-node --read-patience 10s; "$SB" gc >gc.log 2>&1 || broken gc
-"$SB" attach rc2 --vm v --data n --read-only --wait 40s >uri 2>attach.log & PID[job]=$!
+node 1 --read-patience 10s; "$SB" gc >gc.log 2>&1 || broken gc
+"$SB" attach rc2 --vm v --data n1 --read-only --wait 40s >uri 2>attach.log & PID[job]=$!
 command=(rc2 rc2.qcow2 --base rc1 --tag latest --codec zstd-small --early)
 GOMAXPROCS=1 start "${command[@]}"
 sending() { [ -n "$(find sA/incoming sB/incoming -name '*.pack' -size +1k)" ]; }; await 30 sending || broken "the upload has not begun"

@@ -1,14 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X114, promise 6: neither rm nor gc takes data that a disk needs. `help rm` says that VMs on a removed image go on working.
 # While a job of `run --standalone` runs, its image is removed and collected. The job's reads hang, and fail after five minutes.
 # Cause: such a run makes no claim in the catalogue (Origin.resolve in internal/origin/resolve.go notes only hosts), so State.sweep frees it.
 # CONTROL=1 leaves out the gc.
-# Usage: $0 PATH_TO_SWARMBOOT, as root. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-. "$(dirname "$0")/../lib/start-store.bash"
-pub() { [ -e "$1.raw" ] || head -c "${SIZE:-4M}" /dev/urandom >"$1.raw"; await 20 sb publish "$1.raw" --force-raw --name "$1" "${@:2}" || broken "publish $1"; }
-export HOME=$W XDG_CACHE_HOME=$W/cache TMPDIR=$W SWARMBOOT_CONFIG=$W/sb.toml SWARMBOOT_KEY=$W/k SWARMBOOT_DATA=$W/n1 SWARMBOOT_MONITOR=off
-: >sb.toml; sb keygen --out k || broken keygen
-
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; SIZE=16M pub rc1
 "$SB" run rc1 --standalone -- sh -c 'touch started; until [ -e go ]; do sleep .1; done
   timeout 40 qemu-img compare -f raw -F raw "$SWARMBOOT_URI" rc1.raw' >job.log 2>&1 & job=$!

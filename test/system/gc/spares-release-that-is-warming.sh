@@ -1,23 +1,17 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1523: gc "spares an image that will get a tag when it is safe" (origin/doc.go), and after exit 75 the same command can be repeated (G3, R15).
 # While `publish rc1 --warm --tag stable` waits for the hosts, another image is published and `gc --keep-last 1` runs. It removes rc1 for
 # good. The publish exits 75, its repeat exits 1, and the tag never moves. Without --warm, gc spares such an image.
 # Cause: cli/release.go, toOrigins, keeps the tags from the origins until the warming has ended, so catalog/retention.go, State.retire,
 # sees a safe image that has no tag and awaits none.
-. "$(dirname "$0")/../lib/start-stages.bash"
-node() { "$SB" node --listen 127.0.0.1:7010 --data n --memory 256MiB "$@" 2>>n.log & PID[n]=$!; await 10 "$SB" status --data n || broken node; }
-end() { kill -9 "${PID[$1]}"; wait "${PID[$1]}"; } 2>/dev/null
-stage() { "$SB" images --json 2>/dev/null | jq -r --arg n "$1" '.. | objects | select(.name? == $n and has("stage")) | .stage'; }
-safe() { [ "$(stage "$1")" = safe ]; }
-at() { "$SB" inspect "$1" --json 2>/dev/null | jq -r '.name // empty'; } # the image that a tag leads to
-# start NAME ARG... publishes in the background.
-start() { : >"$1.log"; "$SB" publish --name "$@" >"$1.out" 2>"$1.log" & PID[$1]=$!; }
+. "${LIB:?}/preamble.bash"
+. "$LIB/stages.bash"
+POLL=.05 MEMORY=256MiB
 
-origin A; origin B; node
+farm $A $B; origin A; origin B; node 1
 for n in rc0 rc1 nightly; do head -c 1M /dev/urandom >$n.raw; done; head -c 30M /dev/urandom >rc1.raw
-await 20 "$SB" publish rc0.raw --format raw --name rc0 --tag stable || broken "publish rc0"
-end n; setpriv --regid 4242 --clear-groups "$SB" node --listen 127.0.0.1:7010 --data n --memory 256MiB 2>>n.log &
-await 10 "$SB" status --data n || broken node
+pub rc0 --tag stable
+SIG=KILL stop 1; AS="setpriv --regid 4242 --clear-groups" node 1
 await 30 "$SB" warm rc0 --farm --wait || broken warm
 # The host's link is slow, so the warming takes a while.
 { tc qdisc add dev lo root handle 1: htb && tc class add dev lo parent 1: classid 1:1 htb rate 16mbit quantum 65536 &&

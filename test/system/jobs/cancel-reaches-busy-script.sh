@@ -1,13 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N100: `run` passes a cancel on to its command. If TERM goes to `run` and all its helpers but not to the command, a busy script that catches it runs on.
 # Cause: that looks like a signal to the whole process group, which the command would have had too.
 # CONTROL=1 sends TERM to `run` alone.
 # Open bug.
-[ -n "${APART:-}" ] || APART=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-. "$(dirname "$0")/../lib/farm.bash"
-export SWARMBOOT_DATA=$W/n1
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
 "$SB" run rc1 -- sh -c 'trap exit TERM; echo $$ >pid; while :; do sleep .1; done' >job.log 2>&1 & job=$!
 await 30 test -s pid || broken "the job"

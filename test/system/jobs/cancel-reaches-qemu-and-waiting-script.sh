@@ -1,11 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N100: `run` passes a cancel on to its command. If TERM went to `run` and all its helpers but not to the command, a QEMU or a waiting script
 # that catches it ran on. A waiting script must still get a signal to the whole group only once. CONTROL=1 sends TERM to `run` alone.
-[ -n "${APART:-}" ] || APART=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-. "$(dirname "$0")/../lib/farm.bash"
-export SWARMBOOT_DATA=$W/n1
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
 start() {
   rm -f pid; setsid "$SB" run rc1 -- "$@" >job.log 2>&1 & job=$!

@@ -1,13 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2262, docs/hosts.md: a job that leaves a process using the disk does not pass.
 # A job in a container leaves a guest outside, and ends while the node is down for over 15 s. It exits 0.
 # Cause: `run` took the node's silence to mean that there was no guest.
 # CONTROL=1 has the node back at once.
-[ -n "${APART:-}" ] || APART=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-. "$(dirname "$0")/../lib/farm.bash"
-export SWARMBOOT_DATA=$W/n1
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
 mkfifo go
 # shellcheck disable=SC2016

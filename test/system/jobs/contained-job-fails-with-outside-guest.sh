@@ -1,16 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X121, docs/hosts.md: "If a process is left using the disk, run exits 1." A job with its own PID namespace has a daemon outside,
 # as libvirt would be, start its guest, and exits 0 without waiting. run exits 0, and deletes the disk under the guest.
 # Cause: diskUsers.isJobs (internal/cli/leftovers.go) then counts a client only while a descendant of the job lives.
 # CONTROL=1 leaves out the PID namespace.
-# Usage: $0 PATH_TO_SWARMBOOT, as root. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-. "$(dirname "$0")/../lib/start-store.bash"
-node() { ${AS:-} "$SB" node --listen "127.0.0.1:741$1" --data "$W/n$1" --memory 128MiB --no-keep-awake "${@:2}" 2>>"n$1.log" & PID[$1]=$!
-  await 15 "$SB" status --data "n$1" || broken "node $1"; }
-pub() { [ -e "$1.raw" ] || head -c "${SIZE:-4M}" /dev/urandom >"$1.raw"; await 20 sb publish "$1.raw" --force-raw --name "$1" "${@:2}" || broken "publish $1"; }
-export HOME=$W XDG_CACHE_HOME=$W/cache TMPDIR=$W SWARMBOOT_CONFIG=$W/sb.toml SWARMBOOT_KEY=$W/k SWARMBOOT_DATA=$W/n1 SWARMBOOT_MONITOR=off
-: >sb.toml; sb keygen --out k || broken keygen
-
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
 (await 20 test -s uri; exec timeout 60 setpriv --pdeathsig KILL stdbuf -oL qemu-io -f raw -c 'write -P 7 0 64k' -c 'sleep 60000' "$(cat uri)" >guest.log 2>&1) & guest=$! # timeout forks, so the guest is younger than the job
 container="unshare --pid --fork --mount-proc"; [ "$CONTROL" = 1 ] && container=

@@ -1,12 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X121: a job with its own PID namespace passed with a guest left outside, if that used a file from before the job, or if the node was restarting.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
-. "$SRC/test/system/lib/file.bash"
+. "$LIB/file.bash"
 job() {
   rm -f uri go
   unshare --pid --fork --mount-proc "$SB" run rc1 --data n1 "$@" -- sh -c 'echo "$SWARMBOOT_URI" >uri; until [ -e go ]; do sleep .1; done; rm go' >job.log 2>&1 & job=$!

@@ -1,11 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X51: a job passed although its guest was killed, if `qemu -daemonize` was the first process of a container.
 # Containers that wait for their guest, or kill it on purpose, must still pass. CONTROL=1 leaves the broken jobs out.
-[ -n "${APART:-}" ] || APART=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-. "$(dirname "$0")/../lib/farm.bash"
-export SWARMBOOT_DATA=$W/n1
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
 container=(unshare --pid --fork --mount-proc) qemu=(qemu-system-x86_64 -nodefaults -display none -S)
 fails() { exits 1 "$@"; grep -q 'has not passed' said || broken "$(cat said)"; }

@@ -1,17 +1,19 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1728: examples/README.md: `cloud-init/job` runs its test in the guest, and exits with the verdict.
 # No fault. On an image that an earlier job of the example committed, the guest skips the test and never powers off, so the job waits for its limit of 30 minutes.
 # Cause: examples/cloud-init/boot gives cloud-localds no meta-data, so every seed has the same instance-id, and cloud-init has already run for that.
 # With CONTROL=1 the second job boots the first image again. Needs the disk of test/linuxguest/build-disk, and the examples in $EXAMPLES (default: ../../../examples).
 # Its two boots take 50 to 80 s.
-export EXAMPLES=${EXAMPLES:-$(realpath -m "$(dirname "$0")/../../../examples")} ACCEL=tcg
-. "$(dirname "$0")/../lib/start-files.bash"
+. "${LIB:?}/preamble.bash"
+MEMORY=256MiB
+name_origins $A; origin A; SIZE=8M pub base
+export EXAMPLES=$SRC/examples ACCEL=tcg
 { mkdir bin data && ln -s "$SB" bin/swarmboot && echo hello >data/greeting && (cd data && sha256sum greeting >SHA256SUMS); } || exit 2
 PATH=$W/bin:$PATH
-node
+node 1
 {
 	mkfs.ext4 -q -d data data.raw 16M && "$SB" publish data.raw --name data &&
-		"$SB" publish "${XDG_CACHE_HOME:-$HOME/.cache}/swarmboot-linuxguest/disk.raw" --name debian &&
+		"$SB" publish "$DOWNLOADS/swarmboot-linuxguest/disk.raw" --name debian &&
 		"$EXAMPLES/cloud-init/job" debian data --commit built
 } >first.log 2>&1 || { tail first.log; exit 2; }
 image=built; [ "$CONTROL" != 1 ] || image=debian
@@ -19,9 +21,9 @@ image=built; [ "$CONTROL" != 1 ] || image=debian
 # A guest that has run its test may power off before it prompts.
 timeout 90 sh -c "until grep -q login: second.log || ! kill -0 $job 2>/dev/null; do sleep .2; done" || {
 	echo "the guest neither prompted nor ended"
-	tail second.log node.log; timeout 10 "$SB" status; ps -L -o pid,stat,time,wchan:24,comm -p "$(pgrep -d, --ns $$ --nslist net)"
+	tail second.log n1.log; timeout 10 "$SB" status; ps -L -o pid,stat,time,wchan:24,comm -p "$(pgrep -d, --ns $$ --nslist net)"
 	exit 2
 }
-if ! grep -q 'greeting: OK' second.log; then kill $job; wait $job; echo "WRONG: the guest did not run the test: $(tail second.log)"; exit 1; fi
-wait $job || { echo "WRONG: the second job failed: $(tail second.log)"; exit 1; }
-echo "right: the second job ran its test, and prompted $(grep -c login: second.log) times"
+if ! grep -q 'greeting: OK' second.log; then kill $job; wait $job; wrong "the guest did not run the test: $(tail second.log)"; fi
+wait $job || wrong "the second job failed: $(tail second.log)"
+right "the second job ran its test, and prompted $(grep -c login: second.log) times"

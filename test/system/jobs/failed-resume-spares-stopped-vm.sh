@@ -1,13 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1801, docs/hosts.md: `run --resume` never deletes a disk, and a default ttl spares a VM that is shut off.
 # A job resumes such a VM's disk and writes nothing. It fails under --keep-on-failure, or its commit fails. The default ttl then deletes the disk.
 # Cause: the job left the disk kept, and a default applies to every kept disk.
 # CONTROL=1 leaves those flags out.
-[ -n "${APART:-}" ] || APART=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-. "$(dirname "$0")/../lib/farm.bash"
-export SWARMBOOT_DATA=$W/n1
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; pub other; node 1 --ttl 1h
 qemu-io -f raw -c 'write 0 4k' "$("$SB" attach rc1 --vm vm)" >io.log || broken "the guest"
 resume() {

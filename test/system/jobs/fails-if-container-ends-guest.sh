@@ -1,11 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X51: A job passes although its guest was killed, if its command is a container whose first process is a script that does not wait for the guest.
 # Cause: the kernel ends the guest with the container, before the command exits, so `run` finds no leftover.
-# CONTROL=1 leaves the container out. Needs root and QEMU.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
+# CONTROL=1 leaves the container out.
 # Stated limit.
-PORT=29930
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
 container=(unshare --pid --fork); [ "$CONTROL" = 1 ] && container=()
 "$SB" run rc1 --data n1 -- "${container[@]}" sh -c '"$@"; true' sh qemu-system-x86_64 -nodefaults -display none -S -daemonize -drive '{drive}' >job.log 2>&1 &&

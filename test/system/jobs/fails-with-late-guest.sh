@@ -1,11 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X50: A job passes although its guest never ran, if the guest's starter sleeps through the job's end after the disk has been used.
 # Cause: nothing tells such a process from a watchdog, so `run` ends it as a harmless leftover.
-# CONTROL=1 starts the guest at once. Needs qemu-io.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
+# CONTROL=1 starts the guest at once.
 # Stated limit.
-PORT=29920
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
 cat >job.sh <<'END'
 qemu-io -f raw -c 'read 0 4k' "$SWARMBOOT_URI" || exit 9

@@ -1,14 +1,10 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X7, promise 5: the disk of a plain `run` answers flushes without syncing, so a crash of the host's file system loses flushed writes.
 # The job then gets errors, and never old bytes.
 # Cause: such a disk ends with its job, so it is not synced. See journal/unsynced-disks.md.
-# CONTROL=1 adds --keep-on-failure. Needs loop devices.
+# CONTROL=1 adds --keep-on-failure.
 # Open bug.
-[ -n "${APART:-}" ] || APART=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-. "$(dirname "$0")/../lib/farm.bash"
-export SWARMBOOT_DATA=$W/n1
+. "${LIB:?}/preamble.bash"
 { mkdir fs && truncate -s 512M device && mkfs.ext4 -q device && mount -o loop device fs && mkdir fs/n1 && ln -s fs/n1 n1; } || broken "the file system"
 farm $A; origin A; pub rc1; node 1
 keep=(); [ "$CONTROL" != 1 ] || keep=(--keep-on-failure)
@@ -16,7 +12,7 @@ keep=(); [ "$CONTROL" != 1 ] || keep=(--keep-on-failure)
   touch wrote; until [ -e go ]; do sleep .1; done
   qemu-io -f raw -c "read -P 7 0 4k" "$SWARMBOOT_URI"' >job.log 2>&1 & job=$!
 await 30 test -e wrote || broken "the job"
-python3 -c 'import fcntl, os; fcntl.ioctl(os.open("fs", 0), 0x8004587D, b"\2\0\0\0")' || broken "the crash"
+crash fs
 SIG=KILL stop 1
 { await 10 umount fs && mount -o loop device fs; } || broken "the new mounting"
 node 1; touch go

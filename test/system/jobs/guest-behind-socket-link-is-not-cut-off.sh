@@ -1,13 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1803, docs/api.md: `cut_off` is for a guest whose arguments do not show that it waits for the node.
 # QEMU has the form that `attach --socket` prints, and outlasts a restart. Its disk gets `cut_off` for good, and --commit refuses it.
 # Cause: the node looked for its own socket's name in the arguments, which have only the link.
-# CONTROL=1 leaves --socket out. Needs QEMU.
-[ -n "${APART:-}" ] || APART=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-. "$(dirname "$0")/../lib/farm.bash"
-export SWARMBOOT_DATA=$W/n1
+# CONTROL=1 leaves --socket out.
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1; mkfifo monitor
 link=(--socket "$W/vm.sock"); [ "$CONTROL" != 1 ] || link=()
 drive=$("$SB" attach rc1 --vm vm "${link[@]}" --format qemu) || broken attach

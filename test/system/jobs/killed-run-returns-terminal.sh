@@ -1,11 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2360: after KILL to a `run` under nohup that has lent its terminal to its command, the calling script's next prompt was stopped,
 # however late it came. CONTROL=1 sends TERM.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
 signal=KILL; [ "$CONTROL" = 1 ] && signal=TERM
 cat >caller <<END

@@ -1,13 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2164, docs/hosts.md: `--ttl 0` is never, and `run --resume` never deletes a disk.
 # A resume gives a disk `--ttl 0`. After a job of `run --resume`, the disk has its earlier ttl again, which deletes it.
 # Cause: the job's start undid a resume that no write had followed, and its end put back all that it had found.
 # CONTROL=1 has a guest write after each `--ttl 0`.
-[ -n "${APART:-}" ] || APART=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-. "$(dirname "$0")/../lib/farm.bash"
-export SWARMBOOT_DATA=$W/n1
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
 write=(qemu-io -f raw -c 'write 0 4k') guest=(true) failures=
 [ "$CONTROL" != 1 ] || guest=("${write[@]}")

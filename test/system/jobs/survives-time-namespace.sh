@@ -1,11 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X181, L1: a node that restarted in a time namespace, or under a boot ID of its container's, took a live job for ended, and deleted its disk.
 # Cause: /proc adds the reader's offset to a process's start, and another boot ID passed for a restart of the host.
-# CONTROL=1 leaves both out. Needs root.
-[ -n "${APART:-}" ] || APART=1 exec unshare --net bash "$0" "$@"
-ip link set lo up || exit 2
-PORT=7400
-. "$(dirname "$0")/../lib/farm.bash"
+# CONTROL=1 leaves both out.
+. "${LIB:?}/preamble.bash"
 [ -e /proc/self/timens_offsets ] || right "this kernel has no time namespaces"
 cat /proc/sys/kernel/random/uuid >boot
 cat >shifted <<END

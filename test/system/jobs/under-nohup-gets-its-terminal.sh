@@ -1,11 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1804: a job under nohup that asked on the terminal, as sudo and ssh do, stopped for ever. Once it has the terminal, Ctrl-C and a
 # hang-up must still fail it (N1700), and another job of the same script must be able to ask (N2263).
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
 cat >terminal.py <<'END'
 import os, pty, select, signal, sys, time

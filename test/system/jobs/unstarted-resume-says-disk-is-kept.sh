@@ -1,11 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1460: L4, L11: `run --resume` of a kept disk, whose command cannot start (here a script with a missing interpreter; or TERM just after the attach).
 # The disk stays kept, as it should, but run logs "the disk is in trouble", "the job's disk has been deleted or replaced". The runbook takes that for the farm's fault.
 # Cause: the node gives the disk its former ID back, and run takes a kept disk with another ID for a replacement.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when right, 2 if the set-up failed. CONTROL=1 gives the script an interpreter.
-PORT=29600
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+# CONTROL=1 gives the script an interpreter.
+. "${LIB:?}/preamble.bash"
 farm "$A"; origin A; node 1; pub a
 "$SB" run a --data n1 --vm j --keep-on-failure -- sh -c 'qemu-io -f raw -c "write -q -P 7 0 4k" "$0"; exit 3' '{uri}' 2>first.log
 [ $? = 3 ] || broken "the first job"

@@ -1,8 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X153: `run --wait` said nothing while it waited, and `farm` did not show a healthy witness. `keygen --expires` failed in a library's words,
 # and a publish without one origin did not name its remedy (X152).
-PORT=7680
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 witnessed "$A" "$B"; origin A; origin B; pub rc1; node 1
 "$SB" run later --wait 5m --data n1 -- true 2>run.log &
 await 20 grep -q 'waiting for the image' run.log || wrong "the job says nothing"

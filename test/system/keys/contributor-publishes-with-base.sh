@@ -1,13 +1,12 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1744: Promises K2, K3 and I15: every key reads every image, a contributor adds images under its prefix, and --base stands in for a backing file.
 # With a contributor's key, `publish --base rc1` exits 1 and says that the key may not read rc1, which it has just exported.
 # Cause: Client.Piece (internal/origin/originapi/lease.go) uses /pieces, which routes.go opens only to origins and publishers.
 # CONTROL=1 uses a publisher's key.
-. "$(dirname "$0")/../lib/start-releases.bash"
+. "${LIB:?}/preamble.bash"
+SIZE=2M
 
-"$SB" keygen --out k >/dev/null 2>&1 || broken keygen
-echo "origins = $(list $A)" >sb.toml
-member origin A; pub rc1
+name_origins $A; origin A; pub rc1
 role=(contributor --prefix pr-); [ "$CONTROL" = 1 ] && role=(publisher)
 "$SB" keygen --from k --role "${role[@]}" --out pr.key &>last.log && "$SB" export rc1 copy.raw --key pr.key &>last.log || broken export
 qemu-img create -q -f qcow2 -b copy.raw -F raw change.qcow2 && qemu-io -c 'write -P 7 4k 4k' change.qcow2 >last.log || broken qemu-img

@@ -1,9 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2185, docs/keys.md: `farm` with a pipeline's key checks that key's step of a rotation. After step 3 it passed a key of step 2,
 # which still believes any origin of the leaked farm. CONTROL=1 leaves the origin at step 1.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-PORT=31850
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 key() { "$SB" keygen --out "$@" >/dev/null || broken keygen; }
 key new; key step2.key --from new --role publisher --trust k; key step3.key --from new --role publisher
 if [ "$CONTROL" = 1 ]; then key origin.key --from k --role origin --trust new; else key origin.key --from new --role origin; fi

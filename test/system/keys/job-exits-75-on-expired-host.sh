@@ -1,10 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X199, O2: a job exits 75 on a host that has the wrong key. The host's key has expired, and one origin is down. The host took that
 # origin's silence for an outage, attached an image that it had only heard of, and the job waited for pieces that it could never get.
 # CONTROL=1 leaves the origin up.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-PORT=27990
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 "$SB" keygen --from k --role node --label hosts --out node.key >/dev/null || broken keygen
 farm $A $B; origin A; origin B; node 1 --key node.key; pub rc1
 await 20 grep -q rc1 n1/host.json || broken "the host has not heard of the image"

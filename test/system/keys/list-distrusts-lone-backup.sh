@@ -1,9 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2184: `revoke --list` lists the revoked labels. An origin returns on a backup while its peer is down. The list lacked a confirmed
 # revocation, and the command exited 0 with no warning, where `images` and `tags` exit 75. CONTROL=1 leaves the peer up.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-PORT=31840
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A $B; origin A; origin B; pub rc1; await 30 "$SB" backup --store sB --out backup || broken backup
 await 30 "$SB" revoke leaked --force || broken revoke
 stop B; [ "$CONTROL" = 1 ] || stop A

@@ -1,11 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1765, K5: a key file can be replaced under a running daemon. One with a new label ended every publish and commit under way.
 # Cause: closeUntrusted (internal/platform/keys/watch.go) closed the publishers' connections too. CONTROL=1 keeps the label.
-# Usage: $0 PATH_TO_SWARMBOOT, as root. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net bash "$0" "$@"
-ip link set lo up || exit 2
-PORT=7400
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 issue() { "$SB" keygen --from k --role origin --label "$1" --out new.key >/dev/null && mv new.key o.key || broken keygen; }
 issue first; farm $A; origin A --key o.key; pub small; head -c 32M /dev/urandom >big.raw
 ip link set lo mtu 1500 && tc qdisc add dev lo root tbf rate 16mbit burst 64k latency 50ms || broken tc

@@ -1,9 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X15: a node advertises the address of a host that runs, and the roster gave that address the newcomer's rack. The host that listens
 # there must have the place, whichever came first. CONTROL=1 lets the other advertise its own address.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-PORT=28010
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 HOST=127.0.0.1:$((PORT + 5))
 in_rack() { [ "$("$SB" hosts --json | jq -r --arg addr "$HOST" '.[] | select(.addr == $addr) | .rack')" = "$1" ]; }
 clashes() { [ "$(grep -c 'two hosts have one address' A.log)" -ge "$1" ]; }

@@ -1,11 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X15: a node's key can disturb the list of hosts. A node with a key of another label advertises a stopped host's address,
 # and the roster then gives that address the newcomer's rack. No key says which addresses are its holder's.
 # CONTROL=1 lets the newcomer advertise its own address.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
 # Open bug.
-PORT=28010
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 for label in hosts other; do "$SB" keygen --from k --role node --label $label --out $label.key >/dev/null || broken keygen; done
 HOST=127.0.0.1:$((PORT + 5))
 rack() { "$SB" hosts --json | jq -r --arg addr "$HOST" '.[] | select(.addr == $addr) | .rack'; }

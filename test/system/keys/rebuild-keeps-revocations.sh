@@ -1,10 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1745, K10: a revoked key is refused for ever. The runbook's rebuild emptied every member's folder, and the key worked again.
 # This script keeps the files that step 2 of the rebuild names. CONTROL=1 keeps keys.json whatever it says.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-PORT=28070
-RUNBOOK=$(realpath "$(dirname "$0")/../../../docs/runbook.md")
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
+RUNBOOK=$SRC/docs/runbook.md
 kept=$(sed -n '/^### Rebuild a farm/,$p' "$RUNBOOK" | sed -n '/^2\. /,/^3\. /p' | grep -o '[a-z]*\.json')
 [ "$CONTROL" = 1 ] && kept=keys.json
 "$SB" keygen --from k --role publisher --label leaked --out leaked.key >/dev/null || broken keygen

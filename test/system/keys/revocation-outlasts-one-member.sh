@@ -1,15 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X129, docs/keys.md: after `revoke`, "every daemon refuses that label, for ever". With B down, revoke exits 0 once A has saved it.
 # A's disk is then replaced, which the farm should survive. The revoked key removes an image.
 # Cause: revocations are outside the log, and one member's copy counts as success (internal/origin/revoke.go; revokeCommand.Run).
 # CONTROL=1 has B up for the revocation.
-# Usage: $0 PATH_TO_SWARMBOOT, as root. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-. "$(dirname "$0")/../lib/start-store.bash"
-stop() { local p; for p; do kill "-${SIG:-TERM}" "${PID[$p]}"; wait "${PID[$p]}"; done 2>/dev/null; }
-pub() { [ -e "$1.raw" ] || head -c "${SIZE:-4M}" /dev/urandom >"$1.raw"; await 20 sb publish "$1.raw" --force-raw --name "$1" "${@:2}" || broken "publish $1"; }
-export HOME=$W XDG_CACHE_HOME=$W/cache TMPDIR=$W SWARMBOOT_CONFIG=$W/sb.toml SWARMBOOT_KEY=$W/k SWARMBOOT_DATA=$W/n1 SWARMBOOT_MONITOR=off
-: >sb.toml; sb keygen --out k || broken keygen
-
+. "${LIB:?}/preamble.bash"
 sb keygen --from k --role publisher --label ci --out ci.key || broken keygen
 farm $A $B; origin A; origin B; pub rc1 --key ci.key; pub rc2
 [ "$CONTROL" = 1 ] || stop B

@@ -1,11 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X129, docs/keys.md: after `revoke`, "every daemon refuses that label, for ever". The farm is restored from a backup that is older
 # than the revocation, and its hosts are still off. The revoked key reads an image.
 # Cause: no machine that runs has the revocation. CONTROL=1 starts the host first.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
 # Open bug.
-PORT=27820
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 "$SB" keygen --from k --role publisher --label leaked --out ci.key >/dev/null || broken keygen
 farm $A; origin A; node 1; pub rc1 --key ci.key; await 20 "$SB" run rc1 --data n1 -- true || broken job
 await 20 "$SB" backup --store sA --out backup && await 20 "$SB" revoke leaked || broken "backup or revoke"

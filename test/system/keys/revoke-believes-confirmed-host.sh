@@ -1,8 +1,6 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2243: `revoke` listed a host as not confirmed although it had confirmed to the one origin that it calls. CONTROL=1 has it call both.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-PORT=28650
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A $B; origin A; origin B; pub rc1
 if [ "$CONTROL" = 1 ]; then node 1; else node 1 --origins $B; fi
 await 30 "$SB" attach rc1 --vm v --data n1 && await 30 "$SB" tag rc1 latest || broken attach # a change puts the host in the log

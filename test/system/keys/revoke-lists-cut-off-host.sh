@@ -1,9 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2182, docs/keys.md: "A host that is cut off accepts it until it reaches an origin, and the command lists it as not confirmed".
 # It listed no host that had been away for five minutes, or since before the origin's start. CONTROL=1 leaves the restart out.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-PORT=31820
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 "$SB" keygen --from k --role publisher --label ci --out ci.key >/dev/null || broken keygen
 is_missing() { "$SB" hosts | grep -q missing; }
 farm $A; origin A; node 1; pub rc1 --key ci.key; await 20 "$SB" attach rc1 --vm v --data n1 || broken attach

@@ -1,9 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2244, docs/keys.md: `revoke` lists a host that has not confirmed. It did not if another host with that address had.
 # CONTROL=1 gives the paused host its own address.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-PORT=28660
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 HOST=127.0.0.1:$((PORT + 5 + CONTROL))
 farm $A; origin A; pub rc1; node 1; node 2 --advertise $HOST
 await 30 "$SB" attach rc1 --vm v --data n2 || broken attach

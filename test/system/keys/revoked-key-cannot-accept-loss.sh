@@ -1,9 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X129: the farm is restored from a backup that is older than a revocation, and no host that has the revocation is up. The revoked
 # publisher's key accepted the loss itself, and removed an image. CONTROL=1 revokes the key again first, as the manual says.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-PORT=28670
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 "$SB" keygen --from k --role publisher --label leaked --out ci.key >/dev/null || broken keygen
 farm $A; origin A; pub rc1 --key ci.key
 await 20 "$SB" backup --store sA --out backup && await 20 "$SB" revoke leaked || broken "backup or revoke"

@@ -1,9 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X129: the farm is restored from a copy that `backup` made before a revocation, and no host brings that back. The revoked key must
 # change nothing before the operator has been told which revocations to repeat. CONTROL=1 takes the backup after the revocation.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-PORT=27810
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 "$SB" keygen --from k --role publisher --label ci --out ci.key >/dev/null || broken keygen
 farm $A; origin A; pub rc1 --key ci.key; pub rc2
 [ "$CONTROL" = 0 ] || await 20 "$SB" revoke ci || broken revoke

@@ -1,9 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2480: a farm is restored from a backup that is older than a revocation, while a host with a disk on a removed image is off.
 # Before the loss was accepted, the revoked key could forget that host, and a later gc freed the image. CONTROL=1 leaves out the forget.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-PORT=23480
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 "$SB" keygen --from k --role publisher --label leaked --out ci.key >/dev/null || broken keygen
 farm "$A"; origin A; node 1; pub rc1
 await 20 "$SB" attach rc1 --vm v --data n1 && "$SB" detach v --keep --data n1 >/dev/null && await 20 "$SB" rm rc1 || broken "the disk"

@@ -1,11 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1763: revoke exits 0 only once the revocation outlasts the loss of one member's disk. It counted the member that it shuts out.
 # Cause: checkDurable (internal/origin/originapi/revoke.go) counted every member that answered. CONTROL=1 leaves the witness up.
-# Usage: $0 PATH_TO_SWARMBOOT, as root. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net bash "$0" "$@"
-ip link set lo up || exit 2
-PORT=7400
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 "$SB" keygen --from k --role origin --label leaked --out leaked.key >/dev/null || broken keygen
 witnessed $A $B; origin A; origin B --key leaked.key; pub rc1
 [ "$CONTROL" = 1 ] || stop V

@@ -1,11 +1,10 @@
 # shellcheck shell=bash
-# For the scripts about commits that failed beside 0.3.0, which this builds.
-release 352526e
-# cut_off kills a commit once A's catalogue has its name, so that nobody can attach it. A is held from that write until the kill.
+# For the scripts about commits that failed beside 0.3.0.
+# cut_off_commit kills a commit once A's catalogue has its name, so that nobody can attach it. A is held from that write until the kill.
 name=c1
-cut_off() {
+cut_off_commit() {
   uri=$("${BIN:-$SB}" attach rc1 --vm v --data n1) && qemu-io -f raw -c 'write -P 7 0 64k' "$uri" >/dev/null || broken write
-  strace -f -o trace -p "${PID[A]}" -P sA/catalog.json -P "$W/sA/catalog.json" -e trace=/rename -e inject=/rename:signal=STOP 2>strace.log & PID[hold]=$!
+  strace -f -o trace -p "${PID[A]}" -P sA/catalog.json -P "$W/sA/catalog.json" -e trace=/rename -e inject=/rename:signal=STOP 2>strace.log & PID["hold"]=$!
   await 10 grep -q attached strace.log || broken strace
   "${BIN:-$SB}" commit v --name $name --data n1 >commit.log 2>&1 & local commit=$!
   await 20 named || broken "the commit got no name"

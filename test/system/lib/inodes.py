@@ -1,12 +1,12 @@
-# The start of the scripts that leave a host no inodes: an origin with the image a, and a node in fs/n, which shares a small ext4 with fs/other.
-O = os.environ["SWARMBOOT_ORIGINS"] = "127.0.0.1:23190"
+# For the scripts that leave a host no inodes: an origin with the image a, and a node in fs/n, which shares a small ext4 with fs/other.
 def start():
     p = daemon("n", "node", "--listen", "127.0.0.1:23200", "--data", "fs/n", "--memory", "576MiB", "--no-keep-awake"); until(lambda: status("fs/n")); return p
 def small_host(inodes):  # returns its node
-    origin(); until(lambda: sb("images", check=False).returncode == 0); image("a", 8)
-    sh(f"truncate -s 1G dev; mkfs.ext4 -q -N {inodes} dev; mkdir fs; mount -o loop dev fs; mkdir fs/other"); mounts.append(W + "/fs")
+    lone_origin(); image("a", 8)
+    sh(f"truncate -s 1G dev; mkfs.ext4 -q -N {inodes} dev; mkdir fs; mount -o loop dev fs; mkdir fs/other")
     return start()
 def use_up_inodes():
+    sh("own fs")
     try:
         for i in range(9999): open(f"fs/other/{i}", "w").close()
     except OSError: pass
@@ -16,6 +16,6 @@ def leave_failed_disk(): d = connect(attach("failed")); assert d.write(0, b"1" *
 def keep_and_drain(note=""):  # ends the script
     def reserve(): return sp.getoutput("find fs/n -path '*reserve*' -type f | wc -l")
     time.sleep(2); before = reserve()
-    results = [sb(*a, "--data", "fs/n", check=False) for a in (("detach", "failed", "--keep"), ("drain",))]
+    results = [attempt(*a, "--data", "fs/n") for a in (("detach", "failed", "--keep"), ("drain",))]
     text = f"{note}the reserve went from {before} files to {reserve()}, and keep and drain gave {[(r.returncode, r.stderr.strip()[-200:]) for r in results]}"
     finish(1, "WRONG: " + text) if any(r.returncode or "not saved" in r.stderr for r in results) else finish(0, text)

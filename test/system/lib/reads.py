@@ -1,10 +1,10 @@
-# The start of the scripts that time reads: farm.py, a farm with a link for each machine, guests, and a judge of the 2 s.
-import os, select, sys; exec(open(os.path.dirname(sys.argv[2]) + "/farm.py").read())
+# For the scripts that time reads: a farm with a link for each machine, guests, and a judge of the 2 s.
+import select
 ns = {}  # for each machine, the words that run a command on it
 def two_origins(mb):  # on machines 0 and 1, with an image named rc1
     global O; O = os.environ["SWARMBOOT_ORIGINS"] = ",".join(ip(i) + ":23130" for i in (0, 1))
     for i in 0, 1: ns[i] = machine(i); daemon(f"o{i}", "origin", "--listen", ip(i) + ":23130", "--store", f"s{i}", "--peers", O, prefix=ns[i])
-    until(lambda: sb("images", "--check", check=False).returncode == 0); image("rc1", mb)
+    until(lambda: attempt("images", "--check").returncode == 0); image("rc1", mb)
 def linked_hosts(count, rack, memory="256MiB", cache="256MiB"):  # on machines 10 and up
     hosts = range(10, 10 + count); ns.update({i: machine(i) for i in hosts})
     for i in hosts: daemon(f"n{i}", "node", "--listen", ip(i) + ":23131", "--data", f"n{i}", "--rack", f"r{rack(i)}", "--memory", memory, "--cache-size", cache, "--no-keep-awake", prefix=ns[i])
@@ -12,7 +12,7 @@ def linked_hosts(count, rack, memory="256MiB", cache="256MiB"):  # on machines 1
 def near_and_far_origin():  # returns the near origin's process, and eleven disks of one host
     global MTU; MTU = 9000  # so that far.py has fewer packets to carry
     sh("echo 0 | tee /proc/sys/net/ipv4/conf/*/rp_filter >/dev/null; ip tuntap add far mode tun; ip link set far mtu 9000 txqueuelen 10000 up; ip route add default dev far table 7; ip rule add iif p1 lookup 7")
-    procs.append(sp.Popen([sys.executable, os.path.join(SRC, os.path.dirname(sys.argv[2]), "far.py")]))
+    procs.append(sp.Popen([sys.executable, LIB + "/far.py"]))
     two_origins(256); linked_hosts(4, lambda i: 0); disks = [Disk("rc1", f"vm{k}", "n10") for k in range(11)]; time.sleep(2)
     return next(p for p in procs if "s0" in p.args), disks
 def limit(i, rate, burst="64k", inward=True, outward=True):

@@ -1,6 +1,5 @@
 # shellcheck shell=bash
 # X151: gc deletes a pack that a suspended `publish --store` has open. PACK_OWNER, if it is set, owns that pack.
-. "$(dirname "${BASH_SOURCE[0]}")/farm.bash"
 mkdir fs; mount -t tmpfs none fs || broken mount; mkdir fs/store; ln -s fs/store sA
 printf '#!/bin/sh\nexec setpriv --bounding-set -dac_override "%s" "$@"\n' "$SB" >as; chmod +x as
 farm $A; BIN=./as origin A

@@ -1,10 +1,10 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2169, promise 1: `virsh restore --bypass-cache` puts an earlier save's memory on a later disk.
 # Cause: the hook looked for the file among libvirt's descriptors, and a child of libvirt's has it then.
 # CONTROL=1 leaves that flag out.
-# shellcheck source=test/system/lib/libvirt.bash
-. "$(dirname "$0")/../lib/libvirt.bash"
-flags=(--bypass-cache); [ "${CONTROL:-0}" != 1 ] || flags=()
+. "${LIB:?}/preamble.bash"
+. "$LIB/libvirt.bash"
+flags=(--bypass-cache); [ "$CONTROL" != 1 ] || flags=()
 domain web /run/vms/web.sock && virsh -q save web "$PWD/first" && virsh -q restore "$PWD/first" || exit 2
 io 'write -P 2 0 64k' && virsh -q save web "$PWD/second" || exit 2
 # Like any real guest's, the file must be too large for libvirt's helper to read ahead to its end.

@@ -1,9 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2254, promise 1: after a restore that libvirt refused, a plain start boots on the saved guest's disk until the hook fails it.
 # The saved memory could then be restored over what that boot had written.
 # Cause: libvirt lets the guest run before it calls the hooks `started`. CONTROL=1 leaves the plain start out.
-# shellcheck source=test/system/lib/libvirt.bash
-. "$(dirname "$0")/../lib/libvirt.bash"
+. "${LIB:?}/preamble.bash"
+. "$LIB/libvirt.bash"
 # This boot sector copies itself to the next sector, and halts.
 python3 -c 'open("boot", "wb").write(bytes.fromhex("31c08ec0bb007cb80103b90200b600cd13f4ebfd").ljust(510, b"\0") + b"\x55\xaa" + bytes(65024))'
 chmod 644 boot

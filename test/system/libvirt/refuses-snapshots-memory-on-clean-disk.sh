@@ -1,8 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X201, H13: a revert to a libvirt snapshot put the guest's old memory on a new disk, which after a tag's move has another image.
 # libvirt 9.0 can revert to such a snapshot only if the Swarmboot disk is read-only.
-# shellcheck source=test/system/lib/libvirt.bash
-. "$(dirname "$0")/../lib/libvirt.bash"
+. "${LIB:?}/preamble.bash"
+. "$LIB/libvirt.bash"
 qemu-img create -q -f qcow2 data.qcow2 8M && chmod 666 data.qcow2 || exit 2
 DISK_XML='<readonly/>' DEVICES_XML="<disk type='file'><driver type='qcow2'/><source file='$W/data.qcow2'/><target dev='vdb'/></disk>" \
   domain web /run/vms/web.sock || exit 2

@@ -1,8 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2252, H13: a saved domain cannot be restored while the config file has another `size` or `overlay-limit` than its disk.
 # CONTROL=1 leaves the file as it was.
-# shellcheck source=test/system/lib/libvirt.bash
-. "$(dirname "$0")/../lib/libvirt.bash"
+. "${LIB:?}/preamble.bash"
+. "$LIB/libvirt.bash"
 config=/etc/swarmboot/swarmboot.toml
 sed -i '1i size = "32MiB"' $config
 domain web /run/vms/web.sock && io 'write -P 2 20M 64k' && virsh -q managedsave web || exit 2

@@ -1,7 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X115, H13: `virsh save` and `managedsave` ended the disk of a domain of the libvirt hook, so its guest was lost.
-# shellcheck source=test/system/lib/libvirt.bash
-. "$(dirname "$0")/../lib/libvirt.bash"
+. "${LIB:?}/preamble.bash"
+. "$LIB/libvirt.bash"
 has() { io "read -P $1 0 64k"; }
 put() { io "write -P $1 0 64k" && io flush || exit 2; }
 domain web /run/vms/web.sock || exit 2
@@ -12,8 +12,7 @@ virsh -q start web && has 1 || wrong "managedsave has lost the guest"
 # As when the host shuts down, the node restarts, and /run is emptied.
 put 2; virsh -q suspend web
 virsh -q save web /run/first --running || exit 2
-kill $NODE; wait $NODE; rm -r /run/vms; swarmboot node --listen 127.0.0.1:7401 2>>node.log &
-await swarmboot status
+stop 1; rm -r /run/vms; node 1
 touch /run/vms; virsh -q restore /run/first && exit 2
 rm /run/vms
 virsh -q restore /run/first && has 2 || wrong "a restart, or a failed restore, has lost the guest"

@@ -1,10 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1624, H13: the disk of a libvirt domain stayed if the domain stopped while the node was down for longer than the hook waits.
 # CONTROL=1 leaves the node up.
-PORT=7400
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
-export SWARMBOOT_DATA=$W/n1
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
 hook() {
   echo "<domain><metadata><s:disk xmlns:s='urn:swarmboot:libvirt:1' image='rc1' socket='$W/s' owner='0'/></metadata></domain>" |

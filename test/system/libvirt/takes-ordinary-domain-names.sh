@@ -1,9 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1625: H13 (the hook gives a domain a clean disk): a domain whose name has a space, a "+" or an accent, or over 56 characters, cannot start.
 # libvirt allows them all, and the manual gives no rule for a domain's name. The error is about a "<vm>" argument that nobody typed.
 # Cause: libvirtHookCommand.Run (internal/cli/libvirt_hook.go) uses "libvirt-" and the name as the VM's name. CONTROL=1 uses a plain name.
-# shellcheck source=test/system/lib/libvirt.bash
-. "$(dirname "$0")/../lib/libvirt.bash"
+. "${LIB:?}/preamble.bash"
+. "$LIB/libvirt.bash"
 names=('Debian 12' runner-abcdefgh-project-12345678-concurrent-0-job-1234567890); [ "$CONTROL" = 1 ] && names=(web)
 code=0
 for i in "${!names[@]}"; do

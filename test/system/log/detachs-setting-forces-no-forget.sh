@@ -1,10 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2271: `force` is set in the environment or at the top of the config file, for `detach`. A plain `forget` then gave up the changes
 # of the members that were off, with no word of that. CONTROL=1 sets neither.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-[ -n "${ISOLATED:-}" ] || { unshare -n true || exit 2; ISOLATED=1 exec unshare -n bash "$0" "$@"; }
-ip link set lo up; PORT=22710
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 waits() { "$SB" export latest out.raw 2>&1 | grep "forget --force" >advice; }
 refused() { exits 75 forget $B; grep -q "gives up any change" said || wrong "forget does not tell of the loss: $(cat said)"; }
 witnessed $A $B; origin A; origin B; pub good; pub bad --tag latest; await 30 "$SB" images --check || broken check

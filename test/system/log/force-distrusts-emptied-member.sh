@@ -1,10 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2571, promise 7: a tag moves while one origin is off. That origin returns with an emptied witness, and the other is forgotten by force.
 # The two counted as a majority that has every change, and confirmed the tag's earlier image. CONTROL=1 keeps the witness's folder.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-[ -n "${ISOLATED:-}" ] || { unshare -n true || exit 2; ISOLATED=1 exec unshare -n bash "$0" "$@"; }
-ip link set lo up; PORT=25710
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 witnessed $A $B; origin A; origin B; pub good; pub bad --tag latest; await 30 "$SB" images --check || broken check
 stop A; await 30 "$SB" tag good latest || broken "the rollback"
 stop B V; [ "$CONTROL" = 1 ] || rm -r sV

@@ -1,11 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2590, promise 7: one of a pair returns on a snapshot from when it was alone, with its peer listed, and that peer is forgotten by force.
 # It confirms the tag from before a rollback, and asks for no --lost-history. CONTROL=1 takes the snapshot after the pair has formed.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-[ -n "${ISOLATED:-}" ] || { unshare -n true || exit 2; ISOLATED=1 exec unshare -n bash "$0" "$@"; }
-ip link set lo up; PORT=25900
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub good; pub bad --tag latest; stop A; cp -a sA snapshot
 farm $A $B; origin A; origin B; await 30 "$SB" images --check || broken growing
 [ "$CONTROL" = 0 ] || { stop A; rm -r snapshot; cp -a sA snapshot; origin A; }

@@ -1,10 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X191: `forget` asked each origin in turn, and each went by the members that it could reach itself. With --force, two origins that were
 # cut from each other each became a farm. Without it, one origin expelled a member that the other could reach. CONTROL=1 cuts nothing.
-# Usage: $0 PATH_TO_SWARMBOOT. Needs root and nft. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-[ -n "${ISOLATED:-}" ] || { unshare -n true || exit 2; ISOLATED=1 exec unshare -n bash "$0" "$@"; }
-ip link set lo up; PORT=26560
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 for group in 1 2; do printf '#!/bin/sh\nexec setpriv --regid %s --clear-groups "%s" "$@"\n' $group "$SB" >as$group; chmod +x as$group; done
 cut() { [ "$CONTROL" = 1 ] || nft "table ip cut { chain out { type filter hook output priority 0; meta skgid $1 ip daddr ${2%:*} tcp dport ${2#*:} reject with tcp reset; }; }" || broken nft; }
 witnessed $A $B; BIN=$W/as1 origin A; BIN=$W/as2 origin B; pub good; pub bad --tag latest

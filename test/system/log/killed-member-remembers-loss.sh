@@ -1,16 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X170, promise 7: a tag gives its latest move or fails, and a farm that has lost a change refuses tags until --lost-history.
 # Two copies of a lone store have both changed, and are joined. B takes A's log, and is killed before it has proposed the loss.
 # After its restart the farm gives the tag from before B's rollback, with no warning.
 # Cause: machine.Restore (internal/origin/log.go) keeps the member's own receipt only in memory. CONTROL=1 kills B 5 s later.
-# Usage: $0 PATH_TO_SWARMBOOT, as root. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-. "$(dirname "$0")/../lib/start-store.bash"
-stop() { local p; for p; do kill "-${SIG:-TERM}" "${PID[$p]}"; wait "${PID[$p]}"; done 2>/dev/null; }
-pub() { [ -e "$1.raw" ] || head -c "${SIZE:-4M}" /dev/urandom >"$1.raw"; await 20 sb publish "$1.raw" --force-raw --name "$1" "${@:2}" || broken "publish $1"; }
-gives() { rm -f got.raw; timeout 20 "$SB" export "$1" got.raw "${@:3}" >said 2>&1 && cmp -s got.raw "$2.raw"; } # gives WORD IMAGE
-export HOME=$W XDG_CACHE_HOME=$W/cache TMPDIR=$W SWARMBOOT_CONFIG=$W/sb.toml SWARMBOOT_KEY=$W/k SWARMBOOT_DATA=$W/n1 SWARMBOOT_MONITOR=off
-: >sb.toml; sb keygen --out k || broken keygen
-
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1 --tag latest; pub rc2 --tag latest; stop A; cp -a sA sB; origin A; origin B --peers none
 await 10 sb tag rc1 one && sb tag rc1 two && await 10 sb tag rc1 latest --origins $B || broken tag
 stop A B; mv sA first; mv sB second; farm $A $B

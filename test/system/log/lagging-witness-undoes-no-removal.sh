@@ -1,12 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2530, promise 7: a name is removed while the witness is off. One origin then starts with a damaged log, and takes the witness's.
 # While the other origin was off, it gave that name out, with a warning. CONTROL=1 leaves the witness running.
 # Cause: the origin deleted the tombstones that its new log lacked, before any majority had confirmed that log.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-[ -n "${ISOLATED:-}" ] || { unshare -n true || exit 2; ISOLATED=1 exec unshare -n bash "$0" "$@"; }
-ip link set lo up; PORT=25300
-. "$(dirname "$0")/../lib/farm.bash"
-export XDG_CACHE_HOME=$W/cache
+. "${LIB:?}/preamble.bash"
 witnessed $A $B; origin A; origin B; pub kept; pub gone; await 30 "$SB" images --check || broken check
 [ "$CONTROL" = 1 ] || stop V
 await 30 "$SB" rm gone && await 30 test -e sA/removed/gone || broken rm

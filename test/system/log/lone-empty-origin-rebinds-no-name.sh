@@ -1,9 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N807: one origin is off. The other loses its disk, and starts with only its own address in --peers. It must not begin a farm of its own, in
-# which a used name is free. Needs qemu-img.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-PORT=29870
-. "$(dirname "$0")/../lib/farm.bash"
+# which a used name is free.
+. "${LIB:?}/preamble.bash"
 farm $A $B; origin A; origin B; pub rc1
 stop A B; rm -r sA; origin A --peers $A; head -c 4M /dev/urandom >other.raw
 exits 75 publish other.raw --name rc1 --to $A

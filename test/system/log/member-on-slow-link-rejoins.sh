@@ -1,11 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1616: a farm with a witness has 20,000 names (a log of 3.8 MB), and one origin behind 10 Mb/s restarts after 8 s off.
 # It filled its link with copies of the log and never rejoined, while gc, a plain publish and `images --check` exited 75.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed. CONTROL=1 has a link of 40 Mb/s.
-[ -n "${ISOLATED:-}" ] || { unshare -n true || exit 2; ISOLATED=1 exec unshare -n bash "$0" "$@"; }
-ip link set lo up; PORT=7400 KNOWN=$(realpath "$(dirname "$0")")
-. "$(dirname "$0")/../lib/farm.bash"
-. "$KNOWN/../lib/far.bash"
+# CONTROL=1 has a link of 40 Mb/s.
+. "${LIB:?}/preamble.bash"
+. "$LIB/far.bash"
 A=10.0.0.1:7400 V=10.0.0.1:7402 B=10.0.0.2:7400; export SWARMBOOT_ORIGINS=$A,$B SWARMBOOT_PEERS=$A,$B,$V
 distant() { "${THERE[@]}" "$SB" origin --listen $B --store sB 2>>B.log & PID[B]=$!; }
 SIZE=1M pub rc1 --store sA --origins none; mkdir -p sA/removed; (cd sA/removed && seq -f old-%g 20000 | xargs touch) # the names of a few months

@@ -1,11 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X91: Known bug X91: an origin on an empty disk answers commands, but cannot reach any address in its peers yet. A tag then cannot move,
 # although the other origin and the witness are a majority. See journal/bugs/X91-rejoining-origin-holds-up-changes.md.
 # CONTROL=1 leaves that origin down.
-# Usage: $0 PATH_TO_SWARMBOOT. Needs root and nft. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-[ -n "${ISOLATED:-}" ] || { unshare -n true || exit 2; ISOLATED=1 exec unshare -n bash "$0" "$@"; }
-ip link set lo up; PORT=26540
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 # The firewall knows the members by their groups.
 for group in 1 2; do printf '#!/bin/sh\nexec setpriv --regid %s --clear-groups "%s" "$@"\n' $group "$SB" >as$group; chmod +x as$group; done
 SB=$W/as1 witnessed $A $B; BIN=$W/as1 origin A; origin B; pub rc1; stop B; rm -r sB

@@ -1,13 +1,10 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1544: an origin of a pair is cut off from the other, together with a client, and is replaced while it still runs.
 # The tag then moves, and the old origin confirms its last image to that client.
 # See journal/bugs/N1544-two-processes-in-one-seat.md. CONTROL=1 stops the old origin first, as the runbook says.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
 # Open bug.
-[ -n "${ISOLATED:-}" ] || { unshare -n true || exit 2; ISOLATED=1 exec unshare -n bash "$0" "$@"; }
-ip link set lo up; PORT=25440 KNOWN=$(realpath "$(dirname "$0")")
-. "$(dirname "$0")/../lib/farm.bash"
-. "$KNOWN/../lib/far.bash"
+. "${LIB:?}/preamble.bash"
+. "$LIB/far.bash"
 A=10.0.0.2:$PORT B=10.0.0.1:$PORT; farm $A $B
 "${THERE[@]}" "$SB" origin --listen $A --store old 2>>old.log & PID[old]=$!
 origin B; pub good; pub bad --tag latest; await 30 "$SB" images --check || broken check

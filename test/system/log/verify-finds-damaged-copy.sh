@@ -1,8 +1,6 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X112: `verify` passed a lone store whose second copy of the log was damaged. CONTROL=1 leaves the damage out.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-PORT=27840
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1 --tag latest
 for cure in check restart; do
   [ "$CONTROL" = 0 ] || break

@@ -1,10 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2270: a witness starts on the wrong port, so it follows the log and never wakes. It kept every entry, and replayed and saved them
 # all with each new one. See journal/bugs/N2270-waking-members-log-grows.md. CONTROL=1 starts it on the right port.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-[ -n "${ISOLATED:-}" ] || { unshare -n true || exit 2; ISOLATED=1 exec unshare -n bash "$0" "$@"; }
-ip link set lo up; PORT=22700
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 saved() { grep -o '"proposal"' "$1/log.json" | wc -l; }
 commit() { grep -oE '"commit": ?[0-9]+' "$1/log.json" | tr -dc 0-9; }
 follows() { [ "$(commit sV)" -ge "$(commit sA)" ]; }

@@ -1,11 +1,10 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N420: M2 (`--memory` is a limit however many disks are busy). Up to 200 guests, or as many as the node takes, keep 16 cold reads of 256 KiB in flight.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 has 8 guests.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../lib/farm.py" <<'PY'
-import sys; exec(open(sys.argv[2]).read())
-O = os.environ["SWARMBOOT_ORIGINS"] = "127.0.0.1:23190"
-origin(); until(lambda: sb("images", check=False).returncode == 0); image("a", 512); n = node(0); until(lambda: status("n0"))
-taken = [i for i in range(8 if CONTROL else 200) if sb("attach", "a", "--vm", f"v{i}", "--data", "n0", check=False).returncode != 75]
+# CONTROL=1 has 8 guests.
+. "${LIB:?}/preamble.bash"
+in_python <<'PY'
+lone_origin(); image("a", 512); n = node(0); until(lambda: status("n0"))
+taken = [i for i in range(8 if CONTROL else 200) if attempt("attach", "a", "--vm", f"v{i}", "--data", "n0").returncode != 75]
 assert len(taken) >= 8; disks = [Disk("a", f"v{i}", "n0") for i in taken]
 def busy(d):
     for _ in range(16):

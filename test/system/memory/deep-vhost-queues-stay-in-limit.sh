@@ -1,31 +1,17 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1706: M2, M6: --memory is the most that a node uses, apart from the kernel's buffers and guests' own. No fault is needed.
 # A node with --memory 256MiB has the 24 disks that it allows. Each vhost-user-blk guest fills eight queues of QEMU's default length with reads
 # of a cold image. The node's own anonymous memory reaches about 340 MiB. The guests are stand-ins that speak the protocol.
 # Cause: hasPlace (internal/disk/vhostuser/rings.go) counts 4 KiB for each of 1,024 waiting requests against the same 4 MiB that the disk's
 # buffers take. Each has a goroutine and a copy of its chain on top of those buffers, although only MaxRequests (256) can get one.
 # CONTROL=1 gives each guest one queue.
-# Usage: $0 PATH_TO_SWARMBOOT, as root.
 # Timed.
 # Runs alone.
-[ -n "${INSIDE:-}" ] || INSIDE=1 exec unshare --net --mount bash "$0" "$(realpath "$1")"
-ip link set lo up || exit 2
-export SB=$1 CONTROL=${CONTROL:-0}
-W=$(mktemp -d); cd "$W" || exit 2; declare -A PID
-trap '{ fsfreeze -u "$W/fs"; kill -9 $(jobs -pr); wait; cd /; umount -l "$W/fs"; rm -rf "$W"; } >/dev/null 2>&1' EXIT
-mount -t tmpfs none /dev/shm || exit 2
-: >sb.toml
-export SWARMBOOT_CONFIG=$W/sb.toml SWARMBOOT_KEY=$W/key SWARMBOOT_MONITOR=off SWARMBOOT_ORIGINS=127.0.0.1:7000
-broken() { echo "set-up failed: $*"; tail -n 3 said ./*.log; exit 2; }; wrong() { echo "WRONG: $*"; exit 1; }; right() { echo "right: $*"; exit 0; }
-await() { local end=$((SECONDS + 25)); until "$@" >said 2>&1; do [ $SECONDS -lt $end ] || broken "$*"; sleep .1; done; }
-origin() { "$SB" origin --listen "$SWARMBOOT_ORIGINS" --store store "$@" 2>>origin.log & PID[origin]=$!; await "$SB" images; }
-node() { "$SB" node --listen "127.0.1.$1:7001" --data "n$1" --memory 256MiB --no-keep-awake "${@:2}" 2>>"n$1.log" & PID[$1]=$!; await "$SB" vms --data "n$1"; }
-stop() { local p; for p; do kill "-${SIG:-TERM}" "${PID[$p]}"; wait "${PID[$p]}" 2>/dev/null; done; }
-pub() { head -c "$2" /dev/urandom >"$1.raw"; await "$SB" publish "$1.raw" --format raw --name "$1" "${@:3}"; }
-await "$SB" keygen --out key
-origin; pub base 256M; stop origin; origin
+. "${LIB:?}/preamble.bash"
+export SWARMBOOT_ORIGINS=$A SWARMBOOT_KEEP_AWAKE=false; MEMORY=256MiB PROBE=vms
+origin A; SIZE=256M pub base; stop A; origin A
 "$SB" node --listen 127.0.1.1:7001 --data n1 --memory ${MEM:-256}MiB --no-keep-awake 2>n1.log & PID[1]=$!
-await "$SB" status --data n1
+wait_for sb status --data n1
 for i in $(seq ${VMS:-24}); do "$SB" attach base --vm v$i --data n1 --format vhost-user 2>said || broken attach; done >sockets
 sleep 1
 cat >guests.py <<'X'

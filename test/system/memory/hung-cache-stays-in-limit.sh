@@ -1,17 +1,17 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N846: R10, promise 4 (if the cache's disk is slow or fails, the node fetches pieces as if the cache lacked them). N424's set-up, with the image in a cache whose device hangs.
 # The host has as many disks as its memory holds, and a modest guest's 16 reads of 256 KiB must be in time.
-# Usage: $0 PATH_TO_SWARMBOOT. Needs nbdkit and nbdfuse. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the device running.
+# CONTROL=1 leaves the device running.
 # Runs alone.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../lib/farm.py" <<'PY'
-import sys; exec(open(sys.argv[2]).read())
-O = os.environ["SWARMBOOT_ORIGINS"] = "127.0.0.1:23190"; DISKS, ONE_WAY = int(os.environ.get("DISKS", 15)), os.environ.get("ONE_WAY", "60")
-origin(); until(lambda: sb("images", check=False).returncode == 0); image("a", 256); image("b", 4)
-procs.append(sp.Popen([sys.executable, os.path.join(SRC, os.path.dirname(sys.argv[2]), "delay.py"), ONE_WAY])); time.sleep(.5)
+. "${LIB:?}/preamble.bash"
+in_python <<'PY'
+DISKS, ONE_WAY = int(os.environ.get("DISKS", 15)), os.environ.get("ONE_WAY", "60")
+lone_origin(); image("a", 256); image("b", 4)
+delayed(ONE_WAY)
 sh("mkdir -p n0/cache fuse; truncate -s 600M dev; mkfs.ext4 -q -b 4096 -m 0 -E lazy_itable_init=0,lazy_journal_init=0 dev")
 kit = sp.Popen("exec nbdkit -f -U sock file dev", shell=True); procs.append(kit); until(lambda: os.path.exists("sock"))
 procs.append(sp.Popen("exec nbdfuse fuse/d --unix sock", shell=True, stderr=sp.DEVNULL)); until(lambda: os.path.exists("fuse/d"))
-sh("mount -o loop fuse/d n0/cache; losetup --direct-io=on $(findmnt -no SOURCE n0/cache)"); mounts += [W + "/n0/cache", W + "/fuse"]
+sh("mount -o loop fuse/d n0/cache; losetup --direct-io=on $(findmnt -no SOURCE n0/cache)")
 def start(via): p = node(0, "--origins", via, cache="500MiB", memory=os.environ.get("MEMORY", "192MiB")); until(lambda: status("n0")); return p
 n = start(O); assert boot("a", "n0", range(0, 256 << 20, N), n=N) == 0; until(lambda: cached(0) >= 250); n.terminate(); n.wait()
 start("127.0.0.1:23191"); time.sleep(5); sh("sync -f n0/cache; for f in n0/cache/*.seg; do dd if=$f iflag=nocache count=0 status=none; done")  # as after a night of other work

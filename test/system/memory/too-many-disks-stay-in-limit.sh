@@ -1,9 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X148: a node that starts with more disks than its --memory holds exceeds that while all are busy. CONTROL=1 has only as many as it holds.
 # Open bug.
 # Shows only sometimes.
-PORT=7750
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm "$A"; origin A; SIZE=256M pub rc1
 "$SB" node --listen "127.0.0.1:$((PORT + 5))" --data n1 --memory 1GiB 2>n1.log & PID[1]=$!
 await 10 "$SB" status --data n1 || broken node

@@ -1,9 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X131: only the origin that took a command logged who gave it, so that record was lost with one machine's log.
 # CONTROL=1 searches both logs together.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-PORT=28020
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 "$SB" keygen --from k --role publisher --label ci --out ci.key >/dev/null || broken keygen
 farm $A $B; origin A; origin B; pub rc1
 await 15 "$SB" rm rc1 --key ci.key || broken rm

@@ -1,13 +1,12 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X14: The count of reads that took over 2 s is wrong after a pause of the node. Eight reads that wait for nearly all of a pause of 4 s count as one,
 # and so do eight that wait for its last 0.3 s. Cause: neither a Unix stream socket nor a virtqueue says when a request came, so timeInQueue
 # (internal/node/boot/meter.go) charges a disk's first read with the whole pause.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the trigger out.
+# CONTROL=1 leaves the trigger out.
 # Open bug.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../lib/farm.py" <<'PY'
-import sys; exec(open(sys.argv[2]).read())
-O = os.environ["SWARMBOOT_ORIGINS"] = "127.0.0.1:23180"
-origin(); until(lambda: sb("images", check=False).returncode == 0); image("rc1", 1)
+. "${LIB:?}/preamble.bash"
+in_python <<'PY'
+lone_origin(); image("rc1", 1)
 n = node(0); until(lambda: status("n0").get("origins")); d = Disk("rc1", "vm", "n0"); d.read(0, 1 << 20)
 def counted(): return status("n0")["vms"][0]["activity"]["slow_reads"]
 wrong = []

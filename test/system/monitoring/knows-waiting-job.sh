@@ -1,7 +1,6 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X153: `farm --vm` does not know a job that waits for its image. CONTROL=1 publishes the image.
-PORT=7720
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm "$A"; origin A; node 1
 "$SB" attach rc1 --vm job --wait 5m --data n1 >/dev/null 2>job.log &
 await 20 grep -q 'waiting for the image' job.log || broken "the job"

@@ -1,10 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2231, promise 2: a node that is paused in a read of its cache takes the disk for hung, and refuses pieces that it has advertised.
 # The cache lies in memory here, so no read of it is slow. CONTROL=1 pauses nothing.
 # Timed.
 # Runs alone.
-PORT=7740
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 mkdir fs && mount -t tmpfs cache fs && mkdir fs/n1 && ln -s fs/n1 n1 || broken tmpfs
 farm "$A"; origin A; SIZE=300M pub rc1; node 1 --cache-size 2GiB
 uri=$("$SB" attach rc1 --vm v --data n1 --read-only) && nbdcopy "$uri" null: || broken "the first read"

@@ -1,7 +1,6 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X127: an origin's restart forgets the VMs that ended well, so an image's figures are partial. CONTROL=1 restarts nothing.
-PORT=7700
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm "$A"; origin A; node 1; pub rc1
 "$SB" run rc1 --data n1 -- qemu-io -r -f raw -c 'read 0 4k' '{uri}' >run.log 2>&1 || broken run
 shows() { "$SB" farm --json | jq -e "$1"; }

@@ -1,8 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1664: V1: the live page showed a paused origin as sound until a call to it had timed out, and never said that changes were refused (N1660).
 # The page must show the silence before the call fails, which would add the call's error to the row. CONTROL=1 pauses nothing.
-PORT=7660
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 shows() { curl -s --noproxy '*' "$C" >page.log; grep -q "$1" page.log; }
 farm "$A" "$B"; origin A --monitor "$C"; origin B; pub rc1
 sound() { shows "$B" && ! grep -q 'no answer' page.log; }

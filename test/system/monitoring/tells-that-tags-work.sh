@@ -1,9 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2183, docs/monitoring.md: `farm` says whether changes and tags work. One origin starts on a store of another farm. The other
 # origin and the witness go on confirming tags, and `farm` said that only names boot. CONTROL=1 leaves that origin off.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-PORT=31830
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 start() { witnessed $A $B; origin A; origin B; await 30 "$SB" images --check || broken check; pub rc1 --tag latest; }
 start; await 30 "$SB" images --check || broken check
 stop A B V; mv sB other; rm -r sA sV

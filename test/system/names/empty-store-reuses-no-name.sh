@@ -1,10 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X9: an origin's disk is replaced, and while no origin runs, `publish --store` gives a name of the farm to other bytes. It must be refused
-# where `origins` names the farm. Where nothing does, the folder only proposes the name, and the farm keeps its own image under it. Needs qemu-img.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-PORT=25410
-. "$(dirname "$0")/../lib/farm.bash"
-export SWARMBOOT_DATA=$W/n1; head -c 4M /dev/urandom >other.raw
+# where `origins` names the farm. Where nothing does, the folder only proposes the name, and the farm keeps its own image under it.
+. "${LIB:?}/preamble.bash"
+head -c 4M /dev/urandom >other.raw
 farm $A $B; origin A; origin B; pub rc1; pub rc0; node 1; exits 0 run rc0 -- true; stop A B; rm -r sB
 exits 75 publish other.raw --name rc1 --store sB
 exits 0 publish other.raw --name rc1 --store sB --origins none

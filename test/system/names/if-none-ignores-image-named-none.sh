@@ -1,10 +1,11 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1583: C17: `tag --if none` exits 1 unless the tag has no image.
 # An image may be called `none`, as a pipeline's empty variable can make it. `--if none` then also moves a tag that points at it.
 # Cause: catalog/undo.go, State.matches, compares with cmp.Or(image, NoImage), and store.CheckName does not reserve the word.
-. "$(dirname "$0")/../lib/start-stages.bash"
+. "${LIB:?}/preamble.bash"
+POLL=.05
 
-origin A; origin B
+farm $A $B; origin A; origin B
 head -c 1M /dev/urandom >a.raw; head -c 1M /dev/urandom >b.raw
 name=none; [ "$CONTROL" = 1 ] && name=nine
 await 20 "$SB" publish b.raw --format raw --name rc1 || broken "publish rc1"

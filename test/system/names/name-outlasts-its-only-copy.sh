@@ -1,9 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X5: rc1 is published with --min-origins 1 while B is down, and A then loses its disk. A pair must refuse that publish. With a witness
-# the name must stay taken, although no copy of its image is left, and the same publish must mend it. Needs qemu-img.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-PORT=26480
-. "$(dirname "$0")/../lib/farm.bash"
+# the name must stay taken, although no copy of its image is left, and the same publish must mend it.
+. "${LIB:?}/preamble.bash"
 head -c 4M /dev/urandom >rc1.raw; head -c 4M /dev/urandom >other.raw
 farm $A $B; origin A; origin B; pub rc0; stop B
 exits 75 publish rc1.raw --name rc1 --min-origins 1

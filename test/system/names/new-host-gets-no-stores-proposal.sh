@@ -1,11 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X9, promise 7: an origin's folder is replaced by one that `publish --store` has filled, with other bytes under a used name. While its peer
 # is off, a new host gets those, with a warning. See X9's file in journal/bugs. CONTROL=1 leaves the peer up.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
 # Open bug.
-[ -n "${ISOLATED:-}" ] || { unshare -n true || exit 2; ISOLATED=1 exec unshare -n bash "$0" "$@"; }
-ip link set lo up; PORT=26640
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A $B; origin A; origin B; pub rc; stop B; [ "$CONTROL" = 1 ] || stop A
 rm -r sB rc.raw; pub rc --store sB --origins none; origin B; node 1
 uri=$("$SB" attach rc --data n1 --vm vm 2>said) && same rc.raw "$uri" && wrong "rc has the other bytes: $(cat said)"

@@ -1,10 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X10: a tag is moved with --min-origins 1 while origin B is paused. Then A dies, and B goes on. A pair must refuse the move, and give the
-# old image. With a witness the move is made, and `attach` must never give the old image. Needs jq.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-PORT=26500
-. "$(dirname "$0")/../lib/farm.bash"
-export SWARMBOOT_DATA=$W/n1
+# old image. With a witness the move is made, and `attach` must never give the old image.
+. "${LIB:?}/preamble.bash"
 silence_B() { origin A; origin B; pub rc1 --tag latest; pub rc2; node 1; kill -STOP "${PID[B]}"; sleep 9; } # by then nothing waits in B's buffers
 swap() { SIG=KILL stop A; kill -CONT "${PID[B]}"; }
 # gives IMAGE attaches the tag, which may be refused for now but never be another image.

@@ -1,9 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1446: while a slow `publish --store` runs on B's store, B goes down, and `publish --min-origins 1` gives the same name to other bytes.
-# Only one of them may succeed, and the name must keep that one's bytes. Needs qemu-img.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-PORT=29440
-. "$(dirname "$0")/../lib/farm.bash"
+# Only one of them may succeed, and the name must keep that one's bytes.
+. "${LIB:?}/preamble.bash"
 witnessed $A $B; origin A; origin B; pub first; head -c 4M /dev/urandom >other.raw; mkfifo input
 "$SB" publish - --size 4MiB --format raw --name rc1 --store sB <input >/dev/null 2>publish.log & slow=$!
 exec 3>input; head -c 1M other.raw >&3 || broken "the slow publish ended early"

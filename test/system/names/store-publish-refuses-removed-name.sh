@@ -1,8 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2234, promises 6 and 7: a repeated `publish --store` goes by its origin's log, which has missed the name's removal, and exits 0.
 # CONTROL=1 leaves that origin running.
-PORT=7750
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 witnessed "$A" "$B"; origin A; origin B; pub rc1; pub rc2
 await 30 "$SB" images --check || broken check
 again() { "$SB" publish "$1.raw" --format raw --name "$1" --store sB >said 2>&1; }

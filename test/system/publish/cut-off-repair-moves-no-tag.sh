@@ -1,12 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2142, promise 6: a tag leads only to an image whose pieces the origins have written or read. Every copy of rc1 is lost, and
 # `publish --early --tag latest` is killed while it repairs that. The origin moves the tag from a sound image to rc1.
 # CONTROL=1 lets the publisher live. It needs root.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net bash "$0" "$@"
-ip link set lo up || exit 2
-PORT=21420
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc0 --tag latest; ls sA/packs >old; SIZE=32M pub rc1; stop A
 find sA/packs -type f | grep -vFf old | xargs rm || broken "deleting the packs"
 origin A

@@ -1,12 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2142, promise 6: a tag leads only to an image whose pieces the origins have written or read. The origin has lost rc1, and a host
 # still has it. `publish --early --warm --tag latest` is killed while it repairs that. The host is warm, so the origin moved the tag.
 # CONTROL=1 leaves the loss out. It needs root.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net bash "$0" "$@"
-ip link set lo up || exit 2
-PORT=22820
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 moved() { "$SB" tags latest | grep -q rc1; }
 judged() { moved || grep -q 'wait until its image is repaired' A.log; }
 farm $A; origin A; pub rc0 --tag latest; ls sA/packs >old; SIZE=32M pub rc1; node 1

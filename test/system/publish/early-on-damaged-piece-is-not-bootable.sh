@@ -1,9 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X113, promise 6: a piece of rc1 has rotted on the only origin. An --early overlay on rc1, whose backing file is gone, can never be
 # completed, and yet it took its name. Cause: it was bound before any origin had read the reused pieces. CONTROL=1 leaves out --early.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-PORT=21130
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1
 digest=$("$SB" publish rc1.raw --format raw --name rc1 2>&1 | grep -oE '[0-9a-f]{64}' | tail -n 1)
 qemu-img create -q -f qcow2 -F raw -b rc1.raw rc2.qcow2 && qemu-io -c 'write -P 7 0 64k' rc2.qcow2 >/dev/null &&

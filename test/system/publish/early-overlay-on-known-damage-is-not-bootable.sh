@@ -1,17 +1,16 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1578: Promise 6 (S2): when an image is called bootable, the origins "know of no damage to the reused pieces".
 # Both origins know that a piece of rc1 is lost: `images --check` has said so, and `images` shows 0/2. A plain publish of an overlay on rc1
 # is rightly refused. With --early it says `bootable`, spends the name and starts the waiting jobs, on an image that cannot be read.
 # Cause: origin/upload.go, Origin.ready: the extent Indexed looks only at store.MissingPages, and the pieces that a delta (--base, or a
 # noted backing file) takes over are never asked about, so nothing looks at them before the name is bound.
-. "$(dirname "$0")/../lib/start-stages.bash"
-stage() { "$SB" images --json 2>/dev/null | jq -r --arg n "$1" '.. | objects | select(.name? == $n and has("stage")) | .stage'; }
-at() { "$SB" inspect "$1" --json 2>/dev/null | jq -r '.name // empty'; } # the image that a tag leads to
-bootable() { grep -q '^bootable' "$1.log"; }
+. "${LIB:?}/preamble.bash"
+. "$LIB/stages.bash"
+POLL=.05
 
-origin A; origin B
+farm $A $B; origin A; origin B
 head -c 40M /dev/urandom >rc1.raw
-await 20 "$SB" publish rc1.raw --format raw --name rc1 || broken "publish rc1"
+pub rc1
 qemu-img create -q -f qcow2 -b rc1.raw -F raw rc2.qcow2 && qemu-io -c "write -P 1 4M 64k" rc2.qcow2 >/dev/null || broken overlay
 qemu-img rebase -u -F raw -b "rc1@$("$SB" publish rc1.raw --format raw --name rc1 2>/dev/null | tail -n 1)" rc2.qcow2 || broken rebase
 if [ "$CONTROL" != 1 ]; then

@@ -1,15 +1,12 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2221. A publish over a link of 2 Mb/s with a deep queue exits 75, although both origins are up and its bytes keep arriving.
 # CONTROL=1 gives the link 50 Mb/s.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net "$0" "$@"
-ip link set lo up mtu 1500 || exit 2
-PORT=7400
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
+ip link set lo mtu 1500 || exit 2
 rate=2mbit; [ "$CONTROL" = 1 ] && rate=50mbit
 unshare --net sleep 200 & builder=$!
 unshare --net sleep 200 & router=$!
-apart() { [ "$(readlink "/proc/$1/ns/net")" != "$(readlink /proc/self/ns/net)" ]; }
-await 10 apart $builder && await 10 apart $router || broken namespace
+wait_for apart $builder; wait_for apart $router
 there() { nsenter -n -t $builder "$@"; }
 between() { nsenter -n -t $router "$@"; }
 # The queue is a router's, since TCP keeps its own machine's short. Reno fills it, whatever this machine's default would do.

@@ -1,12 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2144, docs/publishing.md: the same command finishes an --early publish that was cut off. Meanwhile another publish takes the
 # word of its new tag as a name. The repeat then exits 1 for ever, and the guests' reads fail.
 # CONTROL=1 leaves the other publish out. It needs root.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net bash "$0" "$@"
-ip link set lo up || exit 2
-PORT=21440
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc0; head -c 32M /dev/urandom >rc1.raw
 release=(publish rc1.raw --format raw --name rc1 --early --tag nightly)
 tc qdisc add dev lo root tbf rate 8mbit burst 128k latency 50ms || broken tc

@@ -1,10 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2145, promise 6: publishing the same bytes repairs a lost image. If `commit` made it and its index is lost too, publishing its
 # export is refused, since only that index said where the pieces end. CONTROL=1 makes the image with `publish`.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
 # Open bug.
-PORT=21450
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 # The bytes are fixed, since with some the commit happens to be cut as a whole disk is.
 noise() { python3 -c 'import hashlib, sys; sys.stdout.buffer.write(hashlib.shake_128(sys.argv[1].encode()).digest(int(sys.argv[2]) << 20))' "$@" >"$1"; }
 noise base.raw 4; noise change 2

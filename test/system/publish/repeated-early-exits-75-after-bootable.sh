@@ -1,20 +1,17 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1576: Promise 7 (S6): a publish that fails after the image is bootable exits 75.
 # An --early publish is cut off and repeated. The repeat prints `bootable`, and the name is then removed: it exits 1.
 # The first try exits 75 in the same place. Any other lasting error of a repeat takes the same path.
 # Cause: upload/stages.go, Finish: the branch for a name that is bound already returns makeSafe's error without betweenStages.
-. "$(dirname "$0")/../lib/start-stages.bash"
-end() { kill -9 "${PID[$1]}"; wait "${PID[$1]}"; } 2>/dev/null
-# start NAME ARG... publishes in the background.
-start() { : >"$1.log"; "$SB" publish --name "$@" >"$1.out" 2>"$1.log" & PID[$1]=$!; }
-bootable() { grep -q '^bootable' "$1.log"; }
-slow() { tc qdisc replace dev lo root tbf rate "$1" burst 256kb latency 100ms || broken tc; }; fast() { tc qdisc del dev lo root; }
+. "${LIB:?}/preamble.bash"
+. "$LIB/stages.bash"
+POLL=.05
 
-origin A; origin B
+farm $A $B; origin A; origin B
 head -c 1M /dev/urandom >rc0.raw; head -c 40M /dev/urandom >rc1.raw
-await 20 "$SB" publish rc0.raw --format raw --name rc0 || broken "publish rc0"
+pub rc0
 slow 40mbit
-if [ "$CONTROL" != 1 ]; then start rc1 rc1.raw --format raw --early; await 30 bootable rc1 || broken "first try"; end rc1; fi
+if [ "$CONTROL" != 1 ]; then start rc1 rc1.raw --format raw --early; await 30 bootable rc1 || broken "first try"; SIG=KILL stop rc1; fi
 start rc1 rc1.raw --format raw --early; await 30 bootable rc1 || broken "never bootable"
 "$SB" rm rc1 >rm.log 2>&1 || broken rm
 fast; wait "${PID[rc1]}"; code=$?

@@ -1,10 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2143, promise 6: publishing the same bytes repairs an image that has lost a piece. If `commit` made the image, publishing its
 # own export exits 1 with "already names other bytes", so nothing repairs it once the VM's disk is gone.
 # CONTROL=1 makes the image with `publish`.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-PORT=21430
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 # The bytes are fixed, since with some the commit happens to be cut as a whole disk is.
 noise() { python3 -c 'import hashlib, sys; sys.stdout.buffer.write(hashlib.shake_128(sys.argv[1].encode()).digest(int(sys.argv[2]) << 20))' "$@" >"$1"; }
 noise base.raw 4; noise change 2

@@ -1,11 +1,11 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N601: Promise 4. Each origin is in a container, behind a bridge. Four streams of a backup share its machine's card of 250 Mb/s, unseen from the container.
 # The origins must keep about the part that TCP would give them, which is some 700 reads in 5 s. The control has no containers.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the trigger out.
+# CONTROL=1 leaves the trigger out.
 # Timed.
 # Runs alone.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../lib/reads.py" <<'PY'
-import sys; exec(open(sys.argv[2]).read())
+. "${LIB:?}/preamble.bash"
+in_python reads.py <<'PY'
 plain, outer = machine, {}
 def machine(i):  # an origin is in a container, which a bridge joins to its machine's card
     if i > 1 or CONTROL: outer[i] = plain(i); return outer[i]
@@ -23,7 +23,7 @@ def drain(c):
     b = bytearray(1 << 20)
     while c.recv_into(b): pass
 s = socket.create_server(("10.61.1.1", 23140))
-while True: threading.Thread(target=drain, args=(s.accept()[0],)).start()'''], stderr=sp.DEVNULL)); time.sleep(.5)
+while True: threading.Thread(target=drain, args=(s.accept()[0],)).start()'''], stderr=sp.DEVNULL)); until(lambda: sp.getoutput("ss -Hltn sport = 23140"))
 for i in (0, 1) * 4: procs.append(sp.Popen([*outer[i], sys.executable, "-c", '''
 import socket
 s = socket.socket(); s.setsockopt(6, socket.TCP_CONGESTION, b"bbr"); s.connect(("10.61.1.1", 23140))

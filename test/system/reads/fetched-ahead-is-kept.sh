@@ -1,14 +1,14 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N850: Promise 4, R4, R10 (a guest with over 16 reads in flight delays only itself). N541's set-up, with a cache that takes no writes.
 # The host has as many disks as its memory holds, and a modest guest's 16 reads of 256 KiB must be in time.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the cache writable; BUSY=0 leaves the neighbours idle.
+# CONTROL=1 leaves the cache writable; BUSY=0 leaves the neighbours idle.
 # Runs alone.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../lib/farm.py" <<'PY'
-import sys; exec(open(sys.argv[2]).read())
-O = os.environ["SWARMBOOT_ORIGINS"] = "127.0.0.1:23190"; DISKS, ONE_WAY = int(os.environ.get("DISKS", 15)), os.environ.get("ONE_WAY", "60")
-origin(); until(lambda: sb("images", check=False).returncode == 0); image("a", 256); image("b", 4); image("c", 1000)
-procs.append(sp.Popen([sys.executable, os.path.join(SRC, os.path.dirname(sys.argv[2]), "delay.py"), ONE_WAY])); time.sleep(.5)
-sh("mkdir -p n0/cache; mount -t tmpfs -o size=1200M tmpfs n0/cache"); mounts.append(W + "/n0/cache")
+. "${LIB:?}/preamble.bash"
+in_python <<'PY'
+DISKS, ONE_WAY = int(os.environ.get("DISKS", 15)), os.environ.get("ONE_WAY", "60")
+lone_origin(); image("a", 256); image("b", 4); image("c", 1000)
+delayed(ONE_WAY)
+sh("mkdir -p n0/cache; mount -t tmpfs -o size=1200M tmpfs n0/cache")
 if not CONTROL: sh("mount -o remount,ro n0/cache")
 node(0, "--origins", "127.0.0.1:23191", cache="1GiB", memory=os.environ.get("MEMORY", "192MiB")); until(lambda: status("n0"))
 BUSY, DEPTH, SIZE = (int(os.environ.get(k, v)) for k, v in (("BUSY", 4), ("DEPTH", 64), ("SIZE", 4096))); others = [None] * DISKS

@@ -1,8 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X185: an only origin whose disk hangs still answers pings, so a host never looked for a holder that it has not heard of.
 # A host remembers a piece's two latest holders, and those die here. CONTROL=1 kills the origin in place of the hang.
-PORT=7860
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm "$A"; origin A; pub rc1
 for n in 1 2 3; do node $n; uri=$("$SB" attach rc1 --vm v --data n$n --read-only) && same rc1.raw "$uri" && "$SB" detach v --data n$n >/dev/null || broken read; done
 stop A; origin A # it forgets whom it has sent the pieces

@@ -1,11 +1,11 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1106: Promise 4. On a farm of one host, one origin is down to 2 Mb/s. The other is cut off for 3.5 s, and comes back. Reads that begin 0.2 s later
 # must not wait for TCP's back-off. The control leaves the first origin at full speed.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the trigger out.
+# CONTROL=1 leaves the trigger out.
 # Runs alone.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../lib/reads.py" <<'PY'
-import sys; exec(open(sys.argv[2]).read())
-sh(f"mount -t tmpfs none {W} && cp k {W}"); mounts.append(W); os.chdir(W)
+. "${LIB:?}/preamble.bash"
+in_python reads.py <<'PY'
+in_memory()
 E = os.environ.get
 two_origins(256); hosts = linked_hosts(int(E("H", 1)), lambda i: i % 2, "128MiB", "16MiB")
 *early, late = own_shares([Disk("rc1", f"vm{k}", f"n{i}") for k, i in enumerate([*hosts[:4], 10])], 256)

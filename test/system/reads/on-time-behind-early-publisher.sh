@@ -1,12 +1,10 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X145: during an early upload, a read of a piece that only the publisher has is as late as the publisher. A pause stands for its full link here.
-# CONTROL=1 does not pause it. Needs tc.
+# CONTROL=1 does not pause it.
 # Open bug.
 # Shows only sometimes.
-[ -n "${INSIDE:-}" ] || INSIDE=1 exec unshare --net --mount bash "$0" "$@"
-PORT=7760
-. "$(dirname "$0")/../lib/farm.bash"
-ip link set lo up mtu 1500 || broken network
+. "${LIB:?}/preamble.bash"
+ip link set lo mtu 1500 || broken network
 farm "$A"; origin A; node 1; head -c 64M /dev/urandom >rc1.raw
 tc qdisc add dev lo root tbf rate 20mbit burst 64kb latency 20ms || broken tc # so that the upload lasts
 "$SB" publish rc1.raw --format raw --name rc1 --early >publish.log 2>&1 & publisher=$!

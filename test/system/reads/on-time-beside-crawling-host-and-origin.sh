@@ -1,12 +1,12 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X29: B5, R3. Ten hosts have links of 5 MB/s, and nine have a guest with 16 reads of 256 KiB in flight. The tenth host and one of the two origins
 # crawl, at 2 Mb/s. Some reads on the healthy hosts take up to 3 s: a piece meets both faults in turn. The control has links of 20 MB/s.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the trigger out.
+# CONTROL=1 leaves the trigger out.
 # Open bug.
 # Shows only sometimes.
 # Runs alone.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../lib/reads.py" <<'PY'
-import sys; exec(open(sys.argv[2]).read())
+. "${LIB:?}/preamble.bash"
+in_python reads.py <<'PY'
 two_origins(512); hosts = linked_hosts(10, lambda i: i % 2)
 for i in hosts: limit(i, "160mbit" if CONTROL else "40mbit")
 disks = [Disk("rc1", "vm", f"n{i}") for i in hosts[1:]]

@@ -1,11 +1,11 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N760: Promise 4. One origin is in the hosts' site and the other 120 ms away. The near one crawls at 2 Mb/s, and still answers pings.
 # Eleven guests of one host each have 16 reads of 256 KiB in flight. The control kills the near origin instead. Needs /dev/net/tun.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the trigger out.
+# CONTROL=1 leaves the trigger out.
 # Timed.
 # Runs alone.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../lib/reads.py" <<'PY'
-import sys; exec(open(sys.argv[2]).read())
+. "${LIB:?}/preamble.bash"
+in_python reads.py <<'PY'
 near, disks = near_and_far_origin()
 near.kill() if CONTROL else limit(0, "2mbit", inward=False)
 judge(*load(own_shares(disks, 256), 6))

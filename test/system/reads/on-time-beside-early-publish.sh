@@ -1,57 +1,43 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1610: Promise 4 (B5, R3): with the origins up and no host failed, every read of a safe image takes at most 2 s, "whatever other guests do".
 # While guests boot an image that `publish --early` is uploading over a slow link, a guest of ANOTHER, safe image waits many seconds
 # for pieces that both origins have. With PAUSE=1 the link is fast and the publisher is suspended, and the other guest waits likewise.
 # Cause: internal/swarm/link/disk.go, Client.pull keeps its item parked while it waits for the publisher, even after a Cancel. With
 # sendqueue.MaxParked (32) such items, Link.nextLine gives that host nothing else, of any image.
-[ -n "$ISOLATED" ] || ISOLATED=1 exec unshare --net --mount "$0" "$(realpath "$1")"
-ip link set lo up
-sb=$1 work=$(mktemp -d) pids=() mounts=()
-cleanup() {
-	kill -9 "${pids[@]}" 2>/dev/null
-	wait 2>/dev/null
-	cd / && for m in "${mounts[@]}"; do umount -l "$work/$m"; done
-	rm -rf "$work"
-}
-trap 'cleanup 2>/dev/null' EXIT
-setup() { echo "set-up failed: $*"; exit 2; }
-eventually() { for _ in $(seq 100); do "$@" >/dev/null 2>&1 && return; sleep .2; done; return 1; }
-cd "$work" || exit 2
-export SWARMBOOT_KEY=$work/key SWARMBOOT_MONITOR=off XDG_CACHE_HOME=$work/xdg
-"$sb" keygen --out key >/dev/null 2>&1 || setup keygen
+. "${LIB:?}/preamble.bash"
 origins=10.9.0.1:7400,10.9.0.1:7402
 export SWARMBOOT_ORIGINS=$origins
-unshare --net sleep 200 & builder=$!; pids+=($!)
-eventually sh -c "[ \$(readlink /proc/$builder/ns/net) != \$(readlink /proc/self/ns/net) ]" || setup namespace
+unshare --net sleep 200 & builder=$!
+wait_for apart $builder
 there() { nsenter -n -t $builder "$@"; }
-rate=${RATE:-10mbit}; [ -n "$PAUSE" ] && rate=100mbit
+rate=${RATE:-10mbit}; [ -n "${PAUSE:-}" ] && rate=100mbit
 ip link add farm type veth peer name eth0 netns $builder && ip addr add 10.9.0.1/24 dev farm && ip link set farm up &&
 	there ip addr add 10.9.0.2/24 dev eth0 && there ip link set eth0 up &&
-	there tc qdisc add dev eth0 root tbf rate $rate burst 64k latency 50ms || setup network
+	there tc qdisc add dev eth0 root tbf rate $rate burst 64k latency 50ms || broken network
 for port in 7400 7402; do
-	"$sb" origin --store store$port --listen 10.9.0.1:$port --peers $origins 2>origin$port.log & pids+=($!)
+	"$SB" origin --store store$port --listen 10.9.0.1:$port --peers $origins 2>origin$port.log &
 done
 for h in 1 2 3 4; do
-	"$sb" node --data host$h --listen 10.9.0.1:750$h --rack r1 --memory 256MiB --no-keep-awake 2>host$h.log & pids+=($!)
+	"$SB" node --data host$h --listen 10.9.0.1:750$h --rack r1 --memory 256MiB --no-keep-awake 2>host$h.log &
 done
 head -c 128M /dev/urandom >stable.raw
 head -c 128M /dev/urandom >next.raw
-eventually "$sb" publish stable.raw --format raw --name stable || setup "publish stable"
+await 30 "$SB" publish stable.raw --format raw --name stable || broken "publish stable"
 # Hosts fetch a copy of each upload. These ones have since evicted it.
 sleep 2; rm -rf host?/cache; sleep 2
 
-nsenter -n -t $builder "$sb" publish next.raw --format raw --name next --early 2>publish.log >/dev/null & publisher=$!; pids+=($!)
-eventually grep -q '^bootable ' publish.log || setup "publish next: $(cat publish.log)"
-if [ -n "$CONTROL" ]; then # the same guests, once the upload has ended
-	there tc qdisc del dev eth0 root && wait $publisher || setup "publish next: $(cat publish.log)"
+nsenter -n -t $builder "$SB" publish next.raw --format raw --name next --early 2>publish.log >/dev/null & publisher=$!
+await 30 grep -q '^bootable ' publish.log || broken "publish next: $(cat publish.log)"
+if [ "$CONTROL" = 1 ]; then # the same guests, once the upload has ended
+	there tc qdisc del dev eth0 root && wait $publisher || broken "publish next: $(cat publish.log)"
 	sleep 2; rm -rf host?/cache; sleep 2
 fi
-victim=$("$sb" attach stable --vm old --data host1 2>/dev/null) || setup attach
+victim=$("$SB" attach stable --vm old --data host1 2>/dev/null) || broken attach
 others=()
 for h in 1 2 3 4; do for vm in a b; do
-	others+=("$("$sb" attach next --vm $vm --data host$h 2>/dev/null)") || setup attach
+	others+=("$("$SB" attach next --vm $vm --data host$h 2>/dev/null)") || broken attach
 done; done
-[ -n "$PAUSE" ] && kill -STOP $publisher
+[ -n "${PAUSE:-}" ] && kill -STOP $publisher
 
 cat >guests.py <<'PY'
 import nbd, sys, time
@@ -83,4 +69,4 @@ if worst > 2:
     sys.exit(10)
 PY
 /usr/bin/python3 guests.py "$victim" "${others[@]}"
-case $? in 0) echo ok ;; 10) exit 1 ;; *) setup guests ;; esac
+case $? in 0) echo ok ;; 10) exit 1 ;; *) broken guests ;; esac

@@ -1,12 +1,12 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N862: Promise 4. One origin is in the hosts' site and the other 120 ms away. The near one is back with an empty disk, so it refuses promptly while the pieces
 # come from afar. Eleven guests of one host each have 16 reads of 256 KiB in flight. The control leaves the near origin stopped. Needs /dev/net/tun.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the trigger out.
+# CONTROL=1 leaves the trigger out.
 # Timed.
 # Runs alone.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../lib/reads.py" <<'PY'
-import sys; exec(open(sys.argv[2]).read())
-sh(f"mount -t tmpfs none {W} && cp k {W}"); mounts.append(W); os.chdir(W)  # no disk has a part in it
+. "${LIB:?}/preamble.bash"
+in_python reads.py <<'PY'
+in_memory()
 near, disks = near_and_far_origin()
 near.kill(); near.wait(); shutil.rmtree("s0")
 if not CONTROL: daemon("o0", *near.args[3:], prefix=ns[0])

@@ -1,27 +1,21 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N402: Promise 4. The disk of one origin hangs, with four fifths of the image in its page cache, so it goes on sending most pieces and all pongs.
-# Six guests on 30 hosts read 5 MB/s each, with at most 16 reads of 256 KiB in flight. Needs root, a loop device, nbdkit and nbdfuse.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the trigger out.
+# Six guests on 30 hosts read 5 MB/s each, with at most 16 reads of 256 KiB in flight.
+# CONTROL=1 leaves the trigger out.
 # Timed.
 # Runs alone.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../lib/reads.py" <<'PY'
-import sys; exec(open(sys.argv[2]).read())
+. "${LIB:?}/preamble.bash"
+in_python reads.py <<'PY'
 import glob
 def sick(d, size):  # a file system whose device hangs while the returned process is stopped
     sh(f"mkdir -p {d} {d}.fuse; truncate -s {size} {d}.img; mkfs.ext4 -q -b 4096 -m 0 -E lazy_itable_init=0,lazy_journal_init=0 {d}.img")
     kit = sp.Popen(["nbdkit", "-f", "-U", d + ".sock", "file", d + ".img"], stderr=sp.DEVNULL); until(lambda: os.path.exists(d + ".sock"))
-    fuse = sp.Popen(["nbdfuse", d + ".fuse/d", "--unix", d + ".sock"], stderr=sp.DEVNULL); until(lambda: os.path.exists(d + ".fuse/d"))
+    sp.Popen(["nbdfuse", d + ".fuse/d", "--unix", d + ".sock"], stderr=sp.DEVNULL); until(lambda: os.path.exists(d + ".fuse/d"))
     sh(f"mount -o loop {d}.fuse/d {d}; losetup --direct-io=on $(findmnt -no SOURCE {d})")
-    global cleanup; rest = cleanup
-    def cleanup():
-        kit.send_signal(signal.SIGCONT)
-        for p in procs: p.kill()
-        for p in procs: p.wait()
-        sp.run(f"umount {d}; for i in $(seq 50); do umount {d}.fuse && break; sleep .1; done", shell=True, stderr=sp.DEVNULL); kit.kill(); fuse.kill(); rest()
     return kit
 O = os.environ["SWARMBOOT_ORIGINS"] = "127.0.0.1:23130,127.0.0.1:23131"
 kit = sick("s0", "700M"); sh("rmdir s0/lost+found")
-origin(0); origin(1); until(lambda: sb("images", "--check", check=False).returncode == 0); image("rc1", 256)
+origin(0); origin(1); until(lambda: attempt("images", "--check").returncode == 0); image("rc1", 256)
 for i in range(30): node(i, "--background-rate", "1kB/s", rack=f"r{i % 3}", memory="256MiB")
 until(lambda: all(status(f"n{i}").get("members") == 30 for i in range(30)))
 sh("sync -f s0")

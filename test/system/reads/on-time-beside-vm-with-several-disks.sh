@@ -1,24 +1,24 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1701: R3, R4 (promise 4): a guest with 16 reads of 256 KiB in flight gets each within 2 s "whatever other guests do"; one that asks for more delays
 # only itself. No fault is needed. A host has two VMs and 120 Mb/s, which is 7.5 MB/s for each. One VM reads hard on eight disks (--disk).
 # The other VM's reads are late.
 # Cause: imagedisk.New makes a piece.Guest for each disk, and boot.Host.Start calls it for each slot. So the scheduler (sched/demand.go, flowOf)
 # and every send queue give the VM eight shares of the window and eight reservations.
-# CONTROL=1 has that VM send the same reads to one disk. DISKS and RATE change the set-up. Needs tc, and libnbd for Python.
-# Usage: $0 PATH_TO_SWARMBOOT, as root.
-. "$(dirname "$0")/../lib/start-reads.bash"
+# CONTROL=1 has that VM send the same reads to one disk. DISKS and RATE change the set-up.
+. "${LIB:?}/preamble.bash"
+export SWARMBOOT_ORIGINS=$A SWARMBOOT_KEEP_AWAKE=false; MEMORY=256MiB PROBE=vms
 disks=${DISKS:-8}
 unshare --net sleep 300 & far=$!
-await sh -c "[ \$(readlink /proc/$far/ns/net) != \$(readlink /proc/self/ns/net) ]"
+wait_for apart $far
 there() { nsenter -n -t $far "$@"; }
 ip link add host type veth peer name eth0 netns $far && ip addr add 10.9.0.1/24 dev host && ip link set host up &&
 	there ip addr add 10.9.0.2/24 dev eth0 && there ip link set eth0 up && there ip link set lo up || broken network
 SWARMBOOT_ORIGINS=10.9.0.2:7000
 nsenter -n -t $far "$SB" origin --listen $SWARMBOOT_ORIGINS --store store 2>origin.log &
-pub quiet 32M; pub data 384M
+SIZE=32M pub quiet; SIZE=384M pub data
 there tc qdisc add dev eth0 root tbf rate "${RATE:-120mbit}" burst 128k latency 30ms || broken tc
 "$SB" node --listen 10.9.0.1:7001 --data n1 --memory 1GiB --no-keep-awake 2>n1.log &
-await "$SB" status --data n1
+wait_for sb status --data n1
 "$SB" attach quiet --vm modest --data n1 --json >modest.json 2>said || broken attach
 "$SB" attach data --vm greedy --data n1 --json $(seq -f '--disk d%g=data' 2 "$disks") >greedy.json 2>said || broken attach
 cat >guests.py <<'X'

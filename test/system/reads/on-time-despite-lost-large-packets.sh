@@ -1,13 +1,13 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1104: Promise 4. One origin and two idle hosts of 20 lose their large packets, as behind a wrong MTU. The other origin is sound, and no link has a limit.
 # The worst read on healthy hosts takes 1 to 1.9 s, and more on busy cores. The control cuts the same machines off whole.
 # Suspected cause: until it is suspect, a relay that can get no piece says that it is at work. A read then waits for a hedge for each index page, and again for its pieces.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the trigger out.
+# CONTROL=1 leaves the trigger out.
 # Open bug.
 # Shows only sometimes.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../lib/reads.py" <<'PY'
-import sys; exec(open(sys.argv[2]).read())
-sh(f"mount -t tmpfs none {W} && cp k {W}"); mounts.append(W); os.chdir(W)  # no disk has a part in it
+. "${LIB:?}/preamble.bash"
+in_python reads.py <<'PY'
+in_memory()
 two_origins(512); hosts = linked_hosts(20, lambda i: i % 2, "128MiB", "16MiB")
 who, large = "{ " + ", ".join(map(ip, (0, *hosts[18:]))) + " }", "" if CONTROL else "meta length gt 1200"
 sh(f"nft 'add table ip f; add chain ip f c {{ type filter hook forward priority 0; }}; add rule ip f c ip saddr {who} {large} drop; add rule ip f c ip daddr {who} {large} drop'")

@@ -1,10 +1,11 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X32: B5. In a simulated cold storm each guest has 62 kB/s of the origins' links, as with 10,000 hosts on 10 Gb/s, and reads take over 2 s.
 # What one guest alone reads must leave an origin. The farm is scaled down to 400 hosts.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the trigger out.
+# CONTROL=1 leaves the trigger out.
 # Open bug.
+. "${LIB:?}/preamble.bash"
 mbit=200; [[ $CONTROL == 1 ]] && mbit=5000
-result=$("${1:?path of swarmboot}" lab simulate --image gen:30GB --scale 0.02 --hosts 400 --origin-mbit $mbit --round-trip 1600us --attach 80ms --json) || exit 2
+result=$("$SB" lab simulate --image gen:30GB --scale 0.02 --hosts 400 --origin-mbit $mbit --round-trip 1600us --attach 80ms --json) || exit 2
 python3 - "$result" <<'PY'
 import json, sys
 try: result = json.loads(sys.argv[1]); worst, copies = result["slowest_read_s"], result["origin_over_distinct"]

@@ -1,14 +1,13 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X27: B5, R3. Nothing fails and no link has a limit, but four hosts and their origin share one processor with 200 busy loops. Reads take over 2 s.
 # The result says for how many of them the kernel's count of the node's waits for a processor covers the excess.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the trigger out.
+# CONTROL=1 leaves the trigger out.
 # Open bug.
 # Shows only sometimes.
 # Runs alone.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../lib/reads.py" <<'PY'
-import sys; exec(open(sys.argv[2]).read())
-O = os.environ["SWARMBOOT_ORIGINS"] = "127.0.0.1:23130"
-source = origin(); until(lambda: sb("images", check=False).returncode == 0); image("rc1", 256)
+. "${LIB:?}/preamble.bash"
+in_python reads.py <<'PY'
+source = lone_origin(); image("rc1", 256)
 hosts = [node(i) for i in range(4)]; until(lambda: all(status(f"n{i}").get("members") == 4 for i in range(4)))
 disks, core = [Disk("rc1", "vm", f"n{i}") for i in range(4)], min(os.sched_getaffinity(0))
 if not CONTROL:

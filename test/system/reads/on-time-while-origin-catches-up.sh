@@ -1,12 +1,12 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N861: Promise 4. One origin is back with an empty disk. The other's link alone gives each of eight guests 4.3 MB/s, where the rule asks for 4.2, and no other
 # program uses it. The empty origin's copy must yield to them. The control leaves that origin stopped.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the trigger out.
+# CONTROL=1 leaves the trigger out.
 # Timed.
 # Runs alone.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../lib/reads.py" <<'PY'
-import sys; exec(open(sys.argv[2]).read())
-sh(f"mount -t tmpfs none {W} && cp k {W}"); mounts.append(W); os.chdir(W)  # no disk has a part in it
+. "${LIB:?}/preamble.bash"
+in_python reads.py <<'PY'
+in_memory()
 two_origins(512); hosts = linked_hosts(12, lambda i: i % 2, "128MiB", "16MiB"); disks = [Disk("rc1", "vm", f"n{i}") for i in hosts[:8]]
 lost = next(p for p in procs if "s1" in p.args); lost.kill(); lost.wait(); shutil.rmtree("s1")
 for i in 0, 1: sh(f"{' '.join(ns[i])} tc qdisc replace dev eth0 root tbf rate 275mbit burst 64k latency 50ms")

@@ -1,13 +1,14 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X187: Promise 4. Either origin's link alone gives each of eight guests 4.3 MB/s, where the rule asks for 4.2. The origins are paused in turn,
 # for 3 s with 1 s in between, and a rare read takes just over 2 s. The control pauses neither.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the trigger out.
+# CONTROL=1 leaves the trigger out.
 # Open bug.
 # Shows only sometimes.
 # Runs alone.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../lib/reads.py" <<'PY'
-import itertools, sys; exec(open(sys.argv[2]).read())
-sh(f"mount -t tmpfs none {W} && cp k {W}"); mounts.append(W); os.chdir(W)  # no disk has a part in it
+. "${LIB:?}/preamble.bash"
+in_python reads.py <<'PY'
+import itertools
+in_memory()
 two_origins(768); disks = [Disk("rc1", "vm", f"n{i}") for i in linked_hosts(8, lambda i: i % 2, "128MiB", "16MiB")]
 for i in 0, 1: sh(f"{' '.join(ns[i])} tc qdisc replace dev eth0 root tbf rate {os.environ.get('RATE', '275mbit')} burst 64k latency 50ms")
 def pause_in_turn():

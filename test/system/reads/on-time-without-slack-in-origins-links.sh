@@ -1,11 +1,11 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X28: B5, R3. Five hosts have one guest each, with 16 reads of 256 KiB in flight. A link beyond each origin's own network card gives each guest
 # 4.2 MB/s, twice what the bytes need for 2 s. The origin cannot see that link, so the hosts must keep its queue short.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the trigger out.
+# CONTROL=1 leaves the trigger out.
 # Timed.
 # Runs alone.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../lib/reads.py" <<'PY'
-import sys; exec(open(sys.argv[2]).read())
+. "${LIB:?}/preamble.bash"
+in_python reads.py <<'PY'
 two_origins(512); hosts = linked_hosts(5, lambda i: i % 2)
 for i in 0, 1: sh(f"ip link add f{i} type ifb; ip link set f{i} up; tc qdisc add dev f{i} root tbf rate {os.environ.get('RATE','84mbit')} burst 64k latency 20ms")
 for h in () if CONTROL else hosts:

@@ -1,31 +1,17 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1704: R3, R17 (promise 4): reads take at most 2 s if each guest has 4.2 MB/s "on the origins' links together". No fault is needed.
 # Six guests read at a site whose origin has 64 Mb/s. The other site's origin is unlimited, as near, and stays idle, while reads take about 4 s.
 # At 20 Mb/s or less, the hosts go round their own origin in time.
 # Cause: Scheduler.origin (internal/swarm/sched/choose.go) passes over a backed-up origin only for one of the same site, and no hedge is due,
 # probably since queueAt (queues.go) credits the idle origin with the queue that relays report of the full one.
-# CONTROL=1 puts both origins at the hosts' site. RATE and HOSTS change the set-up. Needs tc, and libnbd for Python.
-# Usage: $0 PATH_TO_SWARMBOOT, as root.
+# CONTROL=1 puts both origins at the hosts' site. RATE and HOSTS change the set-up.
 # Timed.
 # Runs alone.
-[ -n "${INSIDE:-}" ] || INSIDE=1 exec unshare --net --mount bash "$0" "$(realpath "$1")"
-ip link set lo up || exit 2
-export SB=$1 CONTROL=${CONTROL:-0}
-W=$(mktemp -d); cd "$W" || exit 2; declare -A PID
-trap '{ fsfreeze -u "$W/fs"; kill -9 $(jobs -pr); wait; cd /; umount -l "$W/fs"; rm -rf "$W"; } >/dev/null 2>&1' EXIT
-mount -t tmpfs none /dev/shm || exit 2
-: >sb.toml
-export SWARMBOOT_CONFIG=$W/sb.toml SWARMBOOT_KEY=$W/key SWARMBOOT_MONITOR=off SWARMBOOT_ORIGINS=127.0.0.1:7000
-broken() { echo "set-up failed: $*"; tail -n 3 said ./*.log; exit 2; }; wrong() { echo "WRONG: $*"; exit 1; }; right() { echo "right: $*"; exit 0; }
-await() { local end=$((SECONDS + 25)); until "$@" >said 2>&1; do [ $SECONDS -lt $end ] || broken "$*"; sleep .1; done; }
-origin() { "$SB" origin --listen "$SWARMBOOT_ORIGINS" --store store "$@" 2>>origin.log & PID[origin]=$!; await "$SB" images; }
-node() { "$SB" node --listen "127.0.1.$1:7001" --data "n$1" --memory 256MiB --no-keep-awake "${@:2}" 2>>"n$1.log" & PID[$1]=$!; await "$SB" vms --data "n$1"; }
-stop() { local p; for p; do kill "-${SIG:-TERM}" "${PID[$p]}"; wait "${PID[$p]}" 2>/dev/null; done; }
-pub() { head -c "$2" /dev/urandom >"$1.raw"; await "$SB" publish "$1.raw" --format raw --name "$1" "${@:3}"; }
-await "$SB" keygen --out key
+. "${LIB:?}/preamble.bash"
+export SWARMBOOT_ORIGINS=$A SWARMBOOT_KEEP_AWAKE=false; MEMORY=256MiB PROBE=vms
 link() { # a machine at 10.9.$1.2, which sends at the rate $2
 	unshare --net sleep 300 & local m=$!; PID[net$1]=$m
-	await sh -c "[ \$(readlink /proc/$m/ns/net) != \$(readlink /proc/self/ns/net) ]"
+	wait_for apart $m
 	ip link add o$1 type veth peer name eth0 netns $m && ip addr add 10.9.$1.1/24 dev o$1 && ip link set o$1 up &&
 		nsenter -n -t $m sh -ec "ip addr add 10.9.$1.2/24 dev eth0; ip link set lo up; ip link set eth0 up; ip route add 10.9.0.0/16 via 10.9.$1.1" || broken network
 }
@@ -36,10 +22,10 @@ origins() {
 	nsenter -n -t ${PID[net1]} "$SB" origin --listen 10.9.1.2:7000 --store s1 --peers $SWARMBOOT_ORIGINS --site berlin 2>o1.log & PID[o1]=$!
 	nsenter -n -t ${PID[net2]} "$SB" origin --listen 10.9.2.2:7000 --store s2 --peers $SWARMBOOT_ORIGINS --site $other 2>o2.log & PID[o2]=$!
 }
-origins; pub base 192M; stop o1 o2; origins # so that hosts do not fetch the upload
+origins; SIZE=192M pub base; stop o1 o2; origins # so that hosts do not fetch the upload
 hosts=$(seq "${HOSTS:-6}") uris=()
 for i in $hosts; do "$SB" node --listen 10.9.1.1:$((7100 + i)) --data n$i --site berlin --memory 256MiB --no-keep-awake 2>n$i.log & done
-for i in $hosts; do await "$SB" status --data n$i; done
+for i in $hosts; do wait_for sb status --data n$i; done
 for i in $hosts; do uris+=("$("$SB" attach base --vm v --data n$i 2>said)") || broken attach; done
 sleep 1
 nsenter -n -t ${PID[net1]} tc qdisc add dev eth0 root tbf rate "${RATE:-64mbit}" burst 32k latency 40ms || broken tc

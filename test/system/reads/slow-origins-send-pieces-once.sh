@@ -1,14 +1,14 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N213: R7, R8, B9 (a piece leaves the origins about once). 24 guests on 24 hosts miss the same 16 MiB at once, and each of the two origins has
 # only 8 Mb/s. If an origin lets its link drop packets, connections stand still, and hosts ask for second copies (internal/swarm/link/uplink.go).
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the trigger out.
+# CONTROL=1 leaves the trigger out.
 # Runs alone.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../lib/farm.py" <<'PY'
-import sys; exec(open(sys.argv[2]).read())
+. "${LIB:?}/preamble.bash"
+in_python <<'PY'
 MB, H, READS, RATE = 16, 24, 64, os.environ.get("RATE", "8mbit")
 O = os.environ["SWARMBOOT_ORIGINS"] = ",".join(ip(i) + ":23130" for i in (0, 1)); ns = [machine(i) for i in range(H + 2)]; hosts = range(2, H + 2)
 for i in 0, 1: daemon(f"o{i}", "origin", "--listen", ip(i) + ":23130", "--store", f"s{i}", "--peers", O, prefix=ns[i])
-until(lambda: sb("images", "--check", check=False).returncode == 0); image("rc1", MB); want = open("rc1.raw", "rb")
+until(lambda: attempt("images", "--check").returncode == 0); image("rc1", MB); want = open("rc1.raw", "rb")
 for i in hosts: daemon(f"n{i}", "node", "--listen", ip(i) + ":23131", "--data", f"n{i}", "--rack", f"r{i % 3}", "--memory", "128MiB", "--background-rate", "1KB/s", "--no-keep-awake", prefix=ns[i])
 until(lambda: all(status(f"n{i}").get("members") == H for i in hosts)); time.sleep(2)
 for i in () if CONTROL else (0, 1): sh(f"{' '.join(ns[i])} tc qdisc replace dev eth0 root tbf rate {RATE} burst 64k latency 20ms")

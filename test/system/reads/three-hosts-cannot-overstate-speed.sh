@@ -1,10 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X130: three hosts of a rack of six claim links of 400 Gb/s, here by their saved rosters, and the others then serve nothing.
 # CONTROL=1 has only two do so.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
 # Open bug.
-PORT=28030
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A
 for n in 1 2 3 4 5 6; do
   mkdir n$n

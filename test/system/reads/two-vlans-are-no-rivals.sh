@@ -1,12 +1,12 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1105: Promise 4. Each origin reaches its two racks by two virtual interfaces (macvlans, standing for VLANs) of one card, which no other program uses.
 # The cards give each of eight guests 4.3 MB/s, so they must be paced as one. The control reaches both racks by one interface.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the trigger out.
+# CONTROL=1 leaves the trigger out.
 # Timed.
 # Runs alone.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../lib/reads.py" <<'PY'
-import sys; exec(open(sys.argv[2]).read())
-sh(f"mount -t tmpfs none {W} && cp k {W}"); mounts.append(W); os.chdir(W)  # no disk has a part in it
+. "${LIB:?}/preamble.bash"
+in_python reads.py <<'PY'
+in_memory()
 two_origins(512); hosts = linked_hosts(8, lambda i: i % 2, "128MiB", "16MiB")
 for i in 0, 1:
     lines = [f"ip link add link eth0 name v{v} type macvlan; ip link set v{v} addrgenmode none up; ip neigh add 10.61.1.1 lladdr 02:00:00:00:ff:ff dev v{v} nud permanent" for v in (0, 1)]

@@ -1,12 +1,12 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1100: Promise 4. Each origin reaches two idle hosts of 20 by a second card of 2 Mb/s, which a firewall's mark picks. The kernel's answer about a route
 # knows no marks, so the origin takes both cards for one. That must not hold the healthy hosts back. The control puts the same limit beyond the origins.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves the trigger out.
+# CONTROL=1 leaves the trigger out.
 # Timed.
 # Runs alone.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../lib/reads.py" <<'PY'
-import sys; exec(open(sys.argv[2]).read())
-sh(f"mount -t tmpfs none {W} && cp k {W}"); mounts.append(W); os.chdir(W)  # no disk has a part in it
+. "${LIB:?}/preamble.bash"
+in_python reads.py <<'PY'
+in_memory()
 two_origins(256); hosts = linked_hosts(20, lambda i: i % 2, "128MiB", "16MiB"); slow, gw = hosts[18:], "02:00:00:00:ff:ff"
 def on(i, *lines): sp.run([*ns[i], "sh", "-ec", "; ".join(lines)], check=True)
 for i in 0, 1:

@@ -1,10 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X103, promise 7: every member is restored from a copy that `backup` made, and no host that heard of the later rollback calls.
 # The old tag must not be confirmed, even after a restart in which only the members that were emptied still have the log.
 # CONTROL=1 leaves the other members their disks.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-PORT=26600
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 all() { witnessed $A $B; origin A; origin B; }
 awake() { "$SB" tags --origins "$1" >said 2>&1 || grep -q lost-history said; }
 refuses() {

@@ -1,12 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1788, promise 6: the farm is restored from a copy that `backup` made before its only host came, which is off. The host's image is
 # published again and removed, and gc must not free it at once. The operator accepts the loss only if the farm asks for that.
 # CONTROL=1 accepts it unasked.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-PORT=27800
-. "$(dirname "$0")/../lib/farm.bash"
-export XDG_CACHE_HOME=$W/cache TMPDIR=$W
-
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; await 30 "$SB" backup --store sA --out backup || broken backup
 node 1; pub rc2; await 20 "$SB" attach rc2 --vm v --data n1 || broken attach
 stop 1 A; rm -r sA; mv backup sA; origin A

@@ -1,9 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X203: after a restore, a host has a disk on an image that the farm has lost. `farm` said nothing, and `verify` did not fetch the image
 # from an origin that had it. CONTROL=1 leaves the restore out.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-PORT=27850
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; node 1; pub rc1; await 20 "$SB" backup --store sA --out backup || broken backup
 pub rc2; await 20 "$SB" attach rc2 --vm v --data n1 || broken attach
 stranded() { "$SB" "$@" 2>&1 | grep 'image that the farm has lost' | grep -q ":$((PORT + 5))"; }

@@ -1,11 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1821: docs/origins.md: of two changed copies of a lone store, the operator gives one's changes up by moving its log away.
 # That copy's `rm` then removed the image from the farm, which had never removed it.
 # Cause: a tombstone counted as of another history only if a log in lost-logs had it.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed. CONTROL=1 moves a tag instead.
-[ -n "${ISOLATED:-}" ] || { unshare -n true || exit 2; ISOLATED=1 exec unshare -n bash "$0" "$@"; }
-ip link set lo up; PORT=28210
-. "$(dirname "$0")/../lib/farm.bash"
+# CONTROL=1 moves a tag instead.
+. "${LIB:?}/preamble.bash"
 echo "origins = [\"$A\"]" >sb.toml; origin A; pub b1 --tag latest; pub b2; stop A; cp -a sA sB; origin A; origin B
 change=(rm b2); [ "$CONTROL" = 0 ] || change=(tag b2 other)
 await 10 "$SB" "${change[@]}" --origins $B || broken "changing the copy"

@@ -1,20 +1,13 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X108, docs/origins.md: "A command that exits 0 has made its change." A lone store is copied, each copy gets a tag, and the two are
 # then made peers. The log of one is overwritten, so its tag is gone for good, and the farm refuses all tags until --lost-history.
 # Cause: Member.considerLogs (internal/origin/raftlog/member/wake.go) takes the better log of the same identity, and keeps no copy of its own.
 # CONTROL=1 makes all the changes on one copy.
-# Usage: $0 PATH_TO_SWARMBOOT, as root. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-. "$(dirname "$0")/../lib/start-store.bash"
-stop() { local p; for p; do kill "-${SIG:-TERM}" "${PID[$p]}"; wait "${PID[$p]}"; done 2>/dev/null; }
-pub() { [ -e "$1.raw" ] || head -c "${SIZE:-4M}" /dev/urandom >"$1.raw"; await 20 sb publish "$1.raw" --force-raw --name "$1" "${@:2}" || broken "publish $1"; }
-gives() { rm -f got.raw; timeout 20 "$SB" export "$1" got.raw "${@:3}" >said 2>&1 && cmp -s got.raw "$2.raw"; } # gives WORD IMAGE
-export HOME=$W XDG_CACHE_HOME=$W/cache TMPDIR=$W SWARMBOOT_CONFIG=$W/sb.toml SWARMBOOT_KEY=$W/k SWARMBOOT_DATA=$W/n1 SWARMBOOT_MONITOR=off
-: >sb.toml; sb keygen --out k || broken keygen
-
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; pub rc2; stop A; cp -a sA sB; origin A; origin B --peers none
 second=$B; [ "$CONTROL" = 1 ] && second=$A
 await 10 sb tag rc1 one && sb tag rc1 two && await 10 sb tag rc2 three --origins $second || broken tag
-stop A B; farm $A $B; origin A; start_origin B
+stop A B; farm $A $B; origin A; try_origin B
 await 10 gives three rc2 && gives one rc1 && right "the farm has the tags of both"
 gives one rc1; mv said answer; sb forget --lost-history
 await 5 gives three rc2 --origins $B || { stop A B; origin B --peers none; await 5 gives three rc2 --origins $B; } ||

@@ -1,9 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X62, promise 7: an origin returns on a copy that `backup` made when it was alone, with the settings of that time, while its peer is
 # down. It must not give its old tag, and must catch up by itself when the peer returns. CONTROL=1 gives it today's peers.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-PORT=27940
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; pub rc2 --tag latest; await 30 "$SB" backup --store sA --out backup || broken backup; stop A
 farm $A $B; origin A; origin B; await 30 "$SB" tag rc1 latest || broken tag; stop A B; rm -r sA; mv backup sA
 if [ "$CONTROL" = 1 ]; then origin A; else origin A --peers none; fi

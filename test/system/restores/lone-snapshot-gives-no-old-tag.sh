@@ -1,12 +1,10 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X62, promise 7: an origin returns on a snapshot from when it was alone, with the settings of that time, while its peer is down.
 # It gives an old tag to a host that has no receipt, and names no other origin. Cause: nothing that either has tells of the peer
 # (journal/bugs/X62-backup-from-lone-days-answers-alone.md).
 # CONTROL=1 gives it today's peers.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
 # Open bug.
-PORT=27940
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; pub rc2 --tag latest; stop A; cp -a sA backup
 farm $A $B; origin A; origin B; await 30 "$SB" tag rc1 latest || broken tag; stop A B; rm -r sA; mv backup sA
 [ "$CONTROL" = 1 ] && origin A || origin A --peers none

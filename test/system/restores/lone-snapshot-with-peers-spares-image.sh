@@ -1,10 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2570, promise 6: a pair is restored from a snapshot of when one origin was alone, which is older than a host that is off.
 # That host's image is published again and removed, and gc freed it at once. CONTROL=1 runs `forget --lost-history` after the restore.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-[ -n "${ISOLATED:-}" ] || { unshare -n true || exit 2; ISOLATED=1 exec unshare -n bash "$0" "$@"; }
-ip link set lo up; PORT=25700
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; stop A; cp -a sA snapshot
 farm $A $B; origin A; origin B; await 30 "$SB" images --check || broken "growing"
 node 1; pub rc2

@@ -1,11 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1820: docs/origins.md: if the farm has made no change since a restore, it goes on from the log on a disk from before it.
 # If the operator had forgotten a third member, both origins instead waited for each other for ever, and `forget --force` did not help.
 # Cause: the old disk's member waited for every voter of its own log before it began an era.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed. CONTROL=1 also starts the witness.
-[ -n "${ISOLATED:-}" ] || { unshare -n true || exit 2; ISOLATED=1 exec unshare -n bash "$0" "$@"; }
-ip link set lo up; PORT=28200
-. "$(dirname "$0")/../lib/farm.bash"
+# CONTROL=1 also starts the witness.
+. "${LIB:?}/preamble.bash"
 witnessed $A $B; origin A; origin B; pub b1 --tag latest; pub b2
 await 30 "$SB" backup --store sA --out backup || broken backup
 await 30 "$SB" tag b2 latest && await 30 "$SB" images --check || broken tag

@@ -1,12 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1822: Promise: gc never frees an image under a disk. After a restore, a host keeps a disk on an image that the lost history had freed, and is
 # switched off. The farm then goes on from a disk from before the restore, and a plain gc freed that image at once.
 # Cause: the old log replaced the farm's record of its hosts too.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed. CONTROL=1 leaves the host up.
-[ -n "${ISOLATED:-}" ] || { unshare -n true || exit 2; ISOLATED=1 exec unshare -n bash "$0" "$@"; }
-ip link set lo up; PORT=28220
-. "$(dirname "$0")/../lib/farm.bash"
-export SWARMBOOT_DATA=$W/n1
+# CONTROL=1 leaves the host up.
+. "${LIB:?}/preamble.bash"
 must() { await 30 "$SB" "$@" || broken "$*"; }
 farm $A $B; origin A; origin B; pub other; pub base; stop A; cp -a sA backup; origin A
 must rm base; must gc --grace 0; must images --check

@@ -1,15 +1,16 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1547: O10, I1: a rebuild frees all names, the new farm refuses an origin on a backup of the old one, and a published image is never said not to exist.
 # One origin is restored from a backup from before the rebuild, when rc1 had been removed. The other origin and the witness confirm that rc1 is live,
 # but `export rc1` and `run --standalone rc1` exit 1 with "image rc1 was removed".
 # Cause: lookUpAnyhow (origin/resolve.go) gives ErrRemoved unconfirmed, although the member knows that its peers are of another farm, and gather and
 # choose (originapi) take that as final, whatever farm it is from. Only hosts' lookups check the farm. CONTROL=1 restores onto an empty folder.
-. "$(dirname "$0")/../lib/start-members.bash"
+. "${LIB:?}/preamble.bash"
+SIZE=1M
 export SWARMBOOT_ORIGINS=$A,$B; PEERS=$A,$B,$V
-all() { member origin A; member origin B; member witness V; }
-all; pub rc1; pub rc2; await 10 "$SB" rm rc1 || broken rm; sleep 2; await 10 "$SB" backup --store sB --out backup || broken "backup: $(cat said)"
-stop A B V; rm -r sA sB sV; all; pub rc1
-stop B; rm -r sB; [ "$CONTROL" = 1 ] || cp -a backup sB; MAY_REFUSE=1 member origin B; sleep 3
+all() { origin A; origin B; witness; }
+all; pub rc1; pub rc2; await 10 sb rm rc1 || broken rm; sleep 2; await 10 sb backup --store sB --out backup || broken "backup: $(cat said)"
+stop A B V; rm -r sA sB sV rc1.raw; all; pub rc1
+stop B; rm -r sB; [ "$CONTROL" = 1 ] || cp -a backup sB; try_origin B; sleep 3
 "$SB" export rc1 out.raw >exported 2>&1; exported=$?
 "$SB" run rc1 --standalone --cache-dir cache -- true >ran 2>&1; ran=$?
 grep -q 'was removed' exported ran && wrong "rc1 is live, but export exited $exported and a standalone run $ran: $(cat exported ran)"

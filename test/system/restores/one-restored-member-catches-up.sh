@@ -1,9 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X103's fix must not stop a sound farm: one member that starts on a backup beside the others needs no `forget --lost-history`,
 # whether the backup has their whole log or not, and whether they run or start with it.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-PORT=26610
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 back_up() { await 30 "$SB" backup --store sA --out backup --unconfirmed || broken backup; }
 restore() { rm -rf "s$1"; mv backup "s$1"; origin "$1"; }
 works() { await 30 "$SB" tag rc1 "$1" && await 30 "$SB" images --check || wrong "$1: $("$SB" tags 2>&1)"; }

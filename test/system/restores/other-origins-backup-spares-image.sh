@@ -1,11 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1461: Promise 6 (gc takes no data from under a VM; after a restore it waits for the operator's word). Only origin B is backed up. A new host keeps a disk, and goes off.
 # Both stores are lost. A starts on the backup, and B on an empty folder. `images --check` passes, gc waits for nobody, and frees the kept disk's image.
 # Cause: the backup has a contact only for A, which is now the origin itself, so no loss is noticed.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when right, 2 if the set-up failed. CONTROL=1 restores the backup at B, and starts A empty.
-PORT=29620
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+# CONTROL=1 restores the backup at B, and starts A empty.
+. "${LIB:?}/preamble.bash"
 farm "$A" "$B"; origin A; origin B; node 1; pub a; await 20 "$SB" images --check || broken "the first check"
 cp -a sB backup
 node 2; uri=$("$SB" attach a --vm v --data n2) && qemu-io -f raw -c "write -q -P 7 0 4k" "$uri" && "$SB" detach v --keep --data n2 &>/dev/null || broken "keeping a disk"

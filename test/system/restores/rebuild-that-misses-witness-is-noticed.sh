@@ -1,10 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X139: a rebuild overlooks the witness's folder, so the farm keeps the old names, with no piece of their images.
 # A publish under such a name was refused with advice on codecs, and no word of the witness.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed. CONTROL=1 empties the witness too.
-[ -n "${ISOLATED:-}" ] || { unshare -n true || exit 2; ISOLATED=1 exec unshare -n bash "$0" "$@"; }
-ip link set lo up; PORT=26660
-. "$(dirname "$0")/../lib/farm.bash"
+# CONTROL=1 empties the witness too.
+. "${LIB:?}/preamble.bash"
 begin() { witnessed $A $B; origin A; origin B; }
 rebuild() { stop A B V; rm -r "$@"; begin; }
 decided() { "$SB" publish other.raw --format raw --name rc1 >said 2>&1; code=$?; [ $code != 75 ]; }

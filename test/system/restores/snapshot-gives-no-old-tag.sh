@@ -1,11 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X103, promise 7: every member is restored from a copy that `backup` has not made, and no host that heard of the later rollback calls.
 # The old tag is confirmed. See journal/bugs/X103-every-copy-rolled-back.md. CONTROL=1 leaves one origin its disk.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
 # Open bug.
-[ -n "${ISOLATED:-}" ] || { unshare -n true || exit 2; ISOLATED=1 exec unshare -n bash "$0" "$@"; }
-ip link set lo up; PORT=26600
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A $B; origin A; origin B; pub good; pub bad --tag latest; stop A; cp -a sA backup; origin A
 await 30 "$SB" tag good latest || broken tag; stop A B; rm -r sA; mv backup sA; [ "$CONTROL" = 1 ] || rm -r sB
 origin A; origin B; await 30 "$SB" export latest out.raw && cmp -s bad.raw out.raw && wrong "the tag was rolled back to good, and export wrote bad"

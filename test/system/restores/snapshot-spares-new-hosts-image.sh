@@ -1,14 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1788, promise 6: after a restore, a host loses a removed image only if it stays off for over 7 days. The farm is restored from a
 # snapshot older than its only host, which is off. The host's image is published again and removed, and gc freed it at once.
 # Cause: a restart before the binding counted only if a known host had missed it, or a loss had been accepted.
 # CONTROL=1 runs `forget --lost-history` after the restore, as the manual says.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-[ -n "${ISOLATED:-}" ] || { unshare -n true || exit 2; ISOLATED=1 exec unshare -n bash "$0" "$@"; }
-ip link set lo up; PORT=27800
-. "$(dirname "$0")/../lib/farm.bash"
-export XDG_CACHE_HOME=$W/cache TMPDIR=$W
-
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; stop A; cp -a sA backup; origin A
 node 1; pub rc2; await 20 "$SB" attach rc2 --vm v --data n1 || broken attach
 stop 1 A; rm -r sA; mv backup sA; origin A

@@ -1,12 +1,10 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X4: a new host reaches only origin B, while A is down, and keeps a disk. Then the host is off, and B's volume is rolled back to a snapshot
 # from its last stop. No origin knows the host, so only the trash keeps the disk's removed image.
-# CONTROL=1 restores the files, and not the volume. Needs root, a loop device and qemu-img.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-PORT=26460
-. "$(dirname "$0")/../lib/farm.bash"
+# CONTROL=1 restores the files, and not the volume.
+. "${LIB:?}/preamble.bash"
 truncate -s 400M disk.img; mkfs.ext4 -q disk.img && mkdir fs && mount -o loop disk.img fs && mkdir fs/s && ln -s fs/s sB || broken "a loop device"
-farm $A $B; origin A; origin B; pub rc0; export SWARMBOOT_DATA=$W/n1; slow=(--read-patience 3s --background-rate 64KiB)
+farm $A $B; origin A; origin B; pub rc0; slow=(--read-patience 3s --background-rate 64KiB)
 SIZE=16M pub rc1; stop A B; cp -a fs/s backup; umount fs && cp disk.img snapshot.img && mount -o loop disk.img fs || broken snapshot
 origin B; node 1 "${slow[@]}"
 "$SB" attach rc1 --vm job >/dev/null 2>&1 && uri=$("$SB" detach job --keep) || broken attach; stop 1 B

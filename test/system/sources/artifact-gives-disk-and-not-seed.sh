@@ -1,14 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1571: I4, I10 (oci:// reads an artifact's disk; only the one disk is published): an OCI artifact of a root disk (rootfs.ext4,
 # disk.tar.gz or disk.zip) and a small cloud-init seed is published as the seed, with exit 0. The name is spent.
 # Cause: openArtifact (internal/image/publish/artifact.go) chooses by isNamedAsDisk alone. It lacks the rules of members.go, by which
 # a larger companion, or one that may hold a disk, is a rival. CONTROL=1 leaves the seed out.
-set -u
-[ -n "${UNSHARED:-}" ] || UNSHARED=1 exec unshare --net --mount bash "$0" "$@"
-ip link set lo up || exit 2
-SB=$(realpath "${1:?path of swarmboot}") CONTROL=${CONTROL:-0}; W=$(mktemp -d); cd "$W" || exit 2
-trap '{ kill -9 $(jobs -pr); wait; cd /; rm -rf "$W"; } 2>/dev/null' EXIT
-: >sb.toml; export SWARMBOOT_CONFIG=$W/sb.toml XDG_CACHE_HOME=$W/cache
+. "${LIB:?}/preamble.bash"
 mkdir tree reg; head -c 3M /dev/urandom >tree/data; truncate -s 32M rootfs.ext4; mkfs.ext4 -q -d tree rootfs.ext4 || exit 2
 truncate -s 512K seed.img; mkfs.ext2 -q -L cidata seed.img || exit 2
 cp rootfs.ext4 disk.raw; tar czf disk.tar.gz disk.raw; python3 -m zipfile -c disk.zip disk.raw || exit 2
@@ -34,7 +29,7 @@ E
 openssl req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out cert.pem -subj /CN=test -addext subjectAltName=IP:127.0.0.1 -days 1 2>/dev/null || exit 2
 export SSL_CERT_FILE=$W/cert.pem DOCKER_CONFIG=$W/reg
 python3 registry.py "$CONTROL" 2>registry.log &
-for _ in $(seq 100); do [ -e ready ] && break; sleep .1; done; [ -e ready ] || exit 2
+wait_for test -e ready
 want=$("$SB" publish disk.raw --name raw --store s 2>/dev/null | tail -n 1); [ -n "$want" ] || exit 2
 code=0
 for f in rootfs.ext4 disk.tar.gz disk.zip; do

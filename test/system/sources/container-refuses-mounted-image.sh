@@ -1,14 +1,13 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N663: I11 (publish refuses a file that a loop device has open for writing). The host has disk.raw loop-mounted, and has just written files into it.
 # `publish` runs in a container, which has the folder as a volume under another path. It exits 0, and the name is bound for good to a dirty file system without those files.
 # The cause: writableLoopDevice (internal/image/publish/writers.go) finds a loop device's file by the path in /sys, and takes one that it cannot stat for another file.
 # exposeMappedWrites learns from the refused lease that the file is open for writing, and goes on.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 gives the volume the host's path.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "${FARM:-$(dirname "$0")/../lib/farm.py}" <<'PY'
-import sys; exec(open(sys.argv[2]).read())
-O = os.environ["SWARMBOOT_ORIGINS"] = "127.0.0.1:23190"
-origin(); until(lambda: sb("images", check=False).returncode == 0); node(0); until(lambda: status("n0"))
-sh("mkdir -p host/build in fs; truncate -s 64M host/build/disk.raw; mkfs.ext4 -q -E lazy_itable_init=0 host/build/disk.raw; mount -o loop host/build/disk.raw fs"); mounts.append(W + "/fs")
+# CONTROL=1 gives the volume the host's path.
+. "${LIB:?}/preamble.bash"
+in_python <<'PY'
+lone_origin(); node(0); until(lambda: status("n0"))
+sh("mkdir -p host/build in fs; truncate -s 64M host/build/disk.raw; mkfs.ext4 -q -E lazy_itable_init=0 host/build/disk.raw; mount $(loop_device host/build/disk.raw) fs")
 sh("echo rc1 >fs/release")
 volume, path = ("true", "host/build") if CONTROL else ("mount --bind host/build in && mount -t tmpfs none host", "in")
 r = sp.run(["unshare", "-m", "sh", "-c", f'{volume} && exec "$@"', "-", SB, "publish", path + "/disk.raw", "--format", "raw", "--name", "rc1", "--to", O], capture_output=True, text=True)

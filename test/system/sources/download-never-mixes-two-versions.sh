@@ -1,15 +1,10 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1575: I8, I12 (no name without a proof of the bytes): two mirrors behind one round-robin address hold two releases of one size, with
 # different strong ETags, and each reply breaks off after the same number of bytes. With no checksum, both downloads get the same
 # mixture, and publish exits 0 on a disk that neither mirror has. HTTP lets parts be joined only if their validators agree.
 # Cause: download.connect (internal/image/publish/download.go) sends no If-Range, and compares only lengths; readTwice repeats the
 # same seams. CONTROL=1 gives both mirrors the same release.
-set -u
-[ -n "${UNSHARED:-}" ] || UNSHARED=1 exec unshare --net --mount bash "$0" "$@"
-ip link set lo up || exit 2
-SB=$(realpath "${1:?path of swarmboot}") CONTROL=${CONTROL:-0}; W=$(mktemp -d); cd "$W" || exit 2
-trap '{ kill -9 $(jobs -pr); wait; cd /; rm -rf "$W"; } 2>/dev/null' EXIT
-: >sb.toml; export SWARMBOOT_CONFIG=$W/sb.toml XDG_CACHE_HOME=$W/cache
+. "${LIB:?}/preamble.bash"
 head -c 8M /dev/urandom >new.raw; head -c 8M /dev/urandom >old.raw; [ "$CONTROL" = 1 ] && cp new.raw old.raw
 openssl req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out cert.pem -subj /CN=test -addext subjectAltName=IP:127.0.0.1 -days 1 2>/dev/null || exit 2
 python3 - 2>server.log <<'E' &
@@ -26,7 +21,7 @@ server = http.server.ThreadingHTTPServer(('127.0.0.1', 8443), Handler)
 tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER); tls.load_cert_chain('cert.pem', 'key.pem'); server.socket = tls.wrap_socket(server.socket, server_side=True)
 open('ready', 'w').close(); server.serve_forever()
 E
-for _ in $(seq 100); do [ -e ready ] && break; sleep .1; done; [ -e ready ] || exit 2
+wait_for test -e ready
 for f in new old; do "$SB" publish $f.raw --name $f --store s 2>/dev/null | tail -n 1; done >digests; [ "$(wc -l <digests)" = 2 ] || exit 2
 SSL_CERT_FILE=cert.pem timeout 100 "$SB" publish https://127.0.0.1:8443/latest.raw --name rc1 --store s >out 2>log || { [ "$CONTROL" = 1 ] && exit 2; echo "refused: $(tail -n 1 log)"; exit 0; }
-grep -qx "$(tail -n 1 out)" digests || { echo "WRONG: publish exited 0 with a mixture of two releases, which no server ever had"; exit 1; }
+grep -qx "$(tail -n 1 out)" digests || wrong "publish exited 0 with a mixture of two releases, which no server ever had"

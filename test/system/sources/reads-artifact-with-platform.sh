@@ -1,14 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1622: I10 (oci:// reads OCI artifacts): a sound artifact that states its platform, as `oras push --artifact-platform linux/amd64 disk.qcow2`
 # stores it, is refused with "a layer is truncated, damaged, or not a tar archive". Its config has a container's media type, and its
 # one layer is the plain file, with a title. Cause: manifest.isArtifact (internal/image/publish/artifact.go) judges by the config's
 # type, and never reads artifactType. CONTROL=1 states no platform.
-set -u
-[ -n "${UNSHARED:-}" ] || UNSHARED=1 exec unshare --net --mount bash "$0" "$@"
-ip link set lo up || exit 2
-SB=$(realpath "${1:?path of swarmboot}") CONTROL=${CONTROL:-0}; W=$(mktemp -d); cd "$W" || exit 2
-trap '{ kill -9 $(jobs -pr); wait; cd /; rm -rf "$W"; } 2>/dev/null' EXIT
-: >sb.toml; export SWARMBOOT_CONFIG=$W/sb.toml XDG_CACHE_HOME=$W/cache
+. "${LIB:?}/preamble.bash"
 head -c 3M /dev/urandom >disk.raw; qemu-img convert -f raw -O qcow2 disk.raw disk.qcow2 || exit 2
 openssl req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out cert.pem -subj /CN=test -addext subjectAltName=IP:127.0.0.1 -days 1 2>/dev/null || exit 2
 python3 - "$CONTROL" 2>registry.log <<'E' &
@@ -29,7 +24,7 @@ server = http.server.ThreadingHTTPServer(('127.0.0.1', 5000), Handler)
 tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER); tls.load_cert_chain('cert.pem', 'key.pem'); server.socket = tls.wrap_socket(server.socket, server_side=True)
 open('ready', 'w').close(); server.serve_forever()
 E
-for _ in $(seq 100); do [ -e ready ] && break; sleep .1; done; [ -e ready ] || exit 2
+wait_for test -e ready
 export SSL_CERT_FILE=$W/cert.pem DOCKER_CONFIG=$W
 want=$("$SB" publish disk.raw --name raw --store s 2>/dev/null | tail -n 1); [ -n "$want" ] || exit 2
-[ "$("$SB" publish oci://127.0.0.1:5000/vm:v1 --name rc1 --store s 2>log | tail -n 1)" = "$want" ] || { echo "WRONG: the sound artifact was not published: $(cat log)"; exit 1; }
+[ "$("$SB" publish oci://127.0.0.1:5000/vm:v1 --name rc1 --store s 2>log | tail -n 1)" = "$want" ] || wrong "the sound artifact was not published: $(cat log)"

@@ -1,10 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2400: a sound raw disk web02, with no partition table, is refused as a part of a split file if an image web01 beside it is in use.
-# Cause: isWhole cannot trust a file that is open for writing. CONTROL=1 leaves web01 closed. Usage: $0 PATH_TO_SWARMBOOT.
+# Cause: isWhole cannot trust a file that is open for writing. CONTROL=1 leaves web01 closed.
 # Open bug.
-PORT=29716
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 seq 1 900000 | head -c 4M >data && head -c 1M data >web02 || broken files
 qemu-img convert -f raw -O qcow2 data web01 || broken qemu-img
 [ "$CONTROL" = 1 ] || exec 3>>web01

@@ -1,11 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1844, promise 6: an OVA's description says that its disk holds only changes to a parent. Unless that is in UTF-8, the changes are published as a disk.
 # Cause: appliance.readDescription (internal/image/publish/appliance.go) ignored the decoder's refusal. CONTROL=1 uses UTF-8.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net --mount bash "$0" "$@"
-ip link set lo up || exit 2
-PORT=7400
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm "$A"; origin A; pub rc1
 qemu-img convert -f raw -O vmdk -o subformat=streamOptimized rc1.raw vm.vmdk || broken convert
 for encoding in UTF-16 ISO-8859-1; do

@@ -1,11 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1845: `publish` refuses sound archives that 0.5.0 took: one with a link to its own folder, and an OVA whose manifest is padded, in lower case or in UTF-16.
 # Cause: diskSearch.rival knew no folders, and appliance.readManifest only one spelling (internal/image/publish). CONTROL=1 leaves those out.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net --mount bash "$0" "$@"
-ip link set lo up || exit 2
-PORT=7400
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm "$A"; origin A; pub rc1
 { mkdir v1 && cp rc1.raw v1 && qemu-img convert -f raw -O vmdk rc1.raw vm.vmdk; } || broken files
 [ "$CONTROL" = 1 ] || ln -s v1 v-latest

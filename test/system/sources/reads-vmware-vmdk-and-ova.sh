@@ -1,14 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1612: I4 (publish reads VMDK, OVA and Vagrant boxes): a sound stream-optimized VMDK with its tables and footer at the end, which is how
 # VMware's and VirtualBox's exports write the disk of an OVA or box, is refused as "damaged or truncated". qemu-img reads it well.
 # Cause: describeVMDK and passSparseExtent (internal/image/publish/vmdk.go) wrap every extent in a descriptor of their own, and QEMU
 # then seeks the footer by the descriptor's length, not the extent's. CONTROL=1 uses qemu-img's layout, which has no footer.
-set -u
-[ -n "${UNSHARED:-}" ] || UNSHARED=1 exec unshare --net --mount bash "$0" "$@"
-ip link set lo up || exit 2
-SB=$(realpath "${1:?path of swarmboot}") CONTROL=${CONTROL:-0}; W=$(mktemp -d); cd "$W" || exit 2
-trap '{ kill -9 $(jobs -pr); wait; cd /; rm -rf "$W"; } 2>/dev/null' EXIT
-: >sb.toml; export SWARMBOOT_CONFIG=$W/sb.toml XDG_CACHE_HOME=$W/cache
+. "${LIB:?}/preamble.bash"
 mkdir tree; head -c 3M /dev/urandom >tree/data; truncate -s 64M disk.raw; mkfs.ext4 -q -d tree disk.raw || exit 2
 if [ "$CONTROL" = 1 ]; then qemu-img convert -O vmdk -o subformat=streamOptimized disk.raw disk.vmdk; else python3 - <<'E'
 import struct, zlib

@@ -1,9 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X142, I4: the only disk in a sound zip archive was refused if it was packed with LZMA. So was an OVA with a flat extent.
-# Cause: readZip had no decoder for that, and an archive gave one file. CONTROL=1 uses bzip2 and a sparse VMDK. Usage: $0 PATH_TO_SWARMBOOT.
-PORT=29710
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+# Cause: readZip had no decoder for that, and an archive gave one file. CONTROL=1 uses bzip2 and a sparse VMDK.
+. "${LIB:?}/preamble.bash"
 method=LZMA form=Flat; [ "$CONTROL" = 1 ] && method=BZIP2 form=Sparse
 python3 -c "import os, zipfile
 with zipfile.ZipFile('disk.zip', 'w', zipfile.ZIP_$method) as z: z.writestr('disk.raw', os.urandom(1 << 20))" || broken zip

@@ -1,17 +1,16 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N664: I11, I12 (publish refuses input that is open in QEMU or changes; "dd is noticed if it writes during the publish"). A block device is published while
 # (a) dd writes to one of its partitions, or (b) QEMU writes to it on the host, and publish has a device node of its own, as `docker run --device` makes.
 # Both exit 0, and bind a disk that never existed: its start from before the writes, and its end from after.
 # The cause: guard (internal/image/publish/writers.go) takes the locks and times of the one device node. A device with no file behind it has no other witness.
 # A loop device whose file is deleted stands in for a disk or a logical volume.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 writes through the node that is published.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "${FARM:-$(dirname "$0")/../lib/farm.py}" <<'PY'
-import sys; exec(open(sys.argv[2]).read())
-O = os.environ["SWARMBOOT_ORIGINS"] = "127.0.0.1:23190"
-origin(); until(lambda: sb("images", check=False).returncode == 0); node(0); until(lambda: status("n0"))
-M = 1 << 20; sh("head -c 768M /dev/urandom >back"); dev = sp.check_output("losetup -P -f --show back", shell=True, text=True).strip()
-held = os.open(dev, os.O_RDONLY); sh(f"rm back; addpart {dev} 1 2048 {767 * 2048}; losetup -d {dev}")  # it goes when this script does
-sh(f"mkdir dev; mount -t tmpfs none dev; cp -a {dev} dev/disk"); mounts.append(W + "/dev"); until(lambda: os.path.exists(dev + "p1"))
+# CONTROL=1 writes through the node that is published.
+. "${LIB:?}/preamble.bash"
+in_python <<'PY'
+lone_origin(); node(0); until(lambda: status("n0"))
+M = 1 << 20; sh("head -c 768M /dev/urandom >back"); dev = sp.check_output(["bash", "-c", "loop_device -P back"], text=True).strip()
+held = os.open(dev, os.O_RDONLY); sh(f"rm back; addpart {dev} 1 2048 {767 * 2048}")
+sh(f"mkdir dev; mount -t tmpfs none dev; cp -a {dev} dev/disk"); until(lambda: os.path.exists(dev + "p1"))
 def read_so_far(p): return int(open(f"/proc/{p.pid}/io").read().split()[1])
 def dd(at): sh(f"dd if=new of={dev if CONTROL else dev + 'p1'} bs=1M seek={at - (not CONTROL)} oflag=direct status=none")
 def qemu(at): return sp.run(f"qemu-io -f raw -n -c 'write -s new {at}M 1M' {dev}", shell=True, capture_output=True).returncode

@@ -1,13 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1574: I11 (encrypted images are refused): a VMDK whose descriptor says that it is encrypted (encryptionKeys, as vSphere writes it) is
 # published with exit 0, so guests get the ciphertext and the name is spent. The only remark is that it has no partition table.
 # Cause: describeVMDK (internal/image/publish/vmdk.go) reads only the extents and the parent. CONTROL=1 has a plain descriptor and disk.
-set -u
-[ -n "${UNSHARED:-}" ] || UNSHARED=1 exec unshare --net --mount bash "$0" "$@"
-ip link set lo up || exit 2
-SB=$(realpath "${1:?path of swarmboot}") CONTROL=${CONTROL:-0}; W=$(mktemp -d); cd "$W" || exit 2
-trap '{ kill -9 $(jobs -pr); wait; cd /; rm -rf "$W"; } 2>/dev/null' EXIT
-: >sb.toml; export SWARMBOOT_CONFIG=$W/sb.toml XDG_CACHE_HOME=$W/cache
+. "${LIB:?}/preamble.bash"
 truncate -s 16M plain.raw; mkfs.ext4 -q plain.raw || exit 2
 printf '# Disk DescriptorFile\nversion=1\nCID=12345678\nparentCID=ffffffff\ncreateType="vmfs"\n' >vm.vmdk
 if [ "$CONTROL" = 1 ]; then cp plain.raw vm-flat.vmdk; else
@@ -17,4 +12,4 @@ fi
 printf '\nRW 32768 VMFS "vm-flat.vmdk"\n' >>vm.vmdk
 want=$("$SB" publish plain.raw --name raw --store s 2>/dev/null | tail -n 1); [ -n "$want" ] || exit 2
 "$SB" publish vm.vmdk --follow-backing --name rc1 --store s >out 2>log || { [ "$CONTROL" = 1 ] && exit 2; echo "refused: $(cat log)"; exit 0; }
-[ "$(tail -n 1 out)" = "$want" ] || { echo "WRONG: an encrypted VMDK's ciphertext was published, with exit 0: $(head -n 1 log)"; exit 1; }
+[ "$(tail -n 1 out)" = "$want" ] || wrong "an encrypted VMDK's ciphertext was published, with exit 0: $(head -n 1 log)"

@@ -1,28 +1,27 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1143: I11: one large direct write to another user's file is under way on a slow disk when `publish` starts.
 # The name is bound to an image that is part new and part old.
 # Cause: a write moves the file's times only as it begins.
 # CONTROL=1 waits for the write. OWN=1 leaves the file the publisher's. LOOP=1 publishes a loop device of it.
-# Usage: $0 PATH_TO_SWARMBOOT, as root, with cgroup v1's blkio.
-PORT=29440
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
-group=/sys/fs/cgroup/blkio/${W##*/} source=fs/rc1.raw; trap '{ [ ! -b "$source" ] || losetup -d "$source"; cleanup; rmdir "$group"; } 2>/dev/null' EXIT
+. "${LIB:?}/preamble.bash"
+group=/sys/fs/cgroup/blkio/${W##*/} source=fs/rc1.raw
+trap 'wait; rmdir "$group"' EXIT # control groups belong to the whole machine
 head -c 32M /dev/urandom >old.raw; head -c 32M /dev/urandom >new.raw; truncate -s 100M disk
-{ mkdir fs "$group" && mkfs.ext4 -q disk && mount -o loop disk fs; } || broken mount
+{ mkdir fs "$group" && mkfs.ext4 -q disk && mount "$(loop_device disk)" fs; } || broken mount
 dd if=old.raw of=fs/rc1.raw bs=1M oflag=direct conv=fsync status=none; [ "${OWN:-}" ] || chown 65534 fs/rc1.raw
 for limit in write:4 read:16; do
   echo "$(mountpoint -d fs) $((${limit#*:} << 20))" >"$group/blkio.throttle.${limit%:*}_bps_device" || broken throttle
 done
 if [ "${LOOP:-}" ]; then # slow too, so that the write goes on during the publish
-  { source=$(losetup --read-only --find --show fs/rc1.raw) && echo "$(mountpoint -x "$source") $((32 << 20))" >"$group/blkio.throttle.read_bps_device"; } || broken losetup
+  { source=$(loop_device --read-only fs/rc1.raw) && echo "$(mountpoint -x "$source") $((32 << 20))" >"$group/blkio.throttle.read_bps_device"; } || broken losetup
 fi
 slowly() { echo $BASHPID >"$group/cgroup.procs" && exec setpriv --bounding-set -lease "$@"; }
 # The publisher cannot see the writer's process, so only its readings can show the write.
 digest() { slowly unshare -pf --mount-proc "$SB" publish "$1" --format raw --name "$2" --store store 2>>publish.log | tail -n 1; }
 old=$(digest old.raw old) new=$(digest new.raw new); [ "$old" ] || broken publish
 slowly dd if=new.raw of=fs/rc1.raw bs=32M oflag=direct conv=notrunc status=none & PID[dd]=$!
-sleep 1; [ "$CONTROL" = 1 ] && wait "${PID[dd]}"
+writes() { grep "^$(mountpoint -d fs) Write [1-9]" "$group/blkio.throttle.io_service_bytes"; }; wait_for writes
+[ "$CONTROL" = 1 ] && wait "${PID[dd]}"
 case $(digest "$source" rc1) in
 '') grep -q "changed while" publish.log && right "refused: $(tail -n 1 publish.log)"; broken "the publish" ;;
 "$old" | "$new") right "it is one version of the file" ;;

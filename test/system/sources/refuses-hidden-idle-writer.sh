@@ -1,10 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X118, I11: a half-written disk is published if its idle writer is another user's, takes no lock, and was not given the file's path.
-# Cause: the kernel tells such a publisher nothing of it. CONTROL=1 publishes as root. Usage: $0 PATH_TO_SWARMBOOT, as root.
+# Cause: the kernel tells such a publisher nothing of it. CONTROL=1 publishes as root.
 # Stated limit.
-PORT=29702
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 chmod 755 . && chmod 644 sb.toml && cp "$SB" sb && mkdir -m 777 stores || broken folders
 # The size is odd, since a user who cannot ask a loop device for its file takes any of the same size for a writer.
 exec 7>disk.raw; head -c 2118K /dev/urandom >&7; chmod 644 disk.raw

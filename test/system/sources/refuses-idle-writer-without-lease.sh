@@ -1,10 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X118, I11: a half-written disk was published while its writer was idle, if the file was another user's or lay under an overlayfs.
 # Cause: only a lease was asked for. The finished file must pass, in a container too. CONTROL=1 leaves the writers out.
-# Usage: $0 PATH_TO_SWARMBOOT, as root.
-PORT=29704
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 chmod 755 . && chmod 644 sb.toml && cp "$SB" sb && mkdir -m 777 stores && mkdir low empty fs || broken folders
 # The size is odd, since a user who cannot ask a loop device for its file takes any of the same size for a writer.
 disk=$(pwd -P)/low/disk.raw; head -c 4118K /dev/urandom >"$disk"; chmod 666 "$disk"; mkfifo more
@@ -20,7 +17,7 @@ if [ "$CONTROL" = 0 ]; then
   await 30 test -s locker || broken locker; refused locker low/disk.raw unshare -pf --mount-proc "${nobody[@]}"; stop locker
 
   dd if=more of="$disk" bs=1 conv=notrunc & PID[dd]=$!
-  exec 7>more; sleep .1; echo later >&7 # in a later tick of the clock than dd's start
+  exec 7>"more"; sleep .1; echo later >&7 # in a later tick of the clock than dd's start
   await 30 grep -qax later "$disk" || broken dd
   refused dd low/disk.raw "${nobody[@]}"
 fi

@@ -1,31 +1,18 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N373: I11 (a file that changes while it is read is refused), as N55, but on overlayfs, as in a container. The writer has mapped the image and closed
 # its descriptor. publish exits 0, and guests read the old first sector with the new last. Cause: exposeMappedWrites (image/publish/writers.go)
-# skips the sync if it gets a read lease. That is on overlayfs's inode, and the mapping holds only the upper file. Needs root, python3 and qemu-img.
-PORT=27730
+# skips the sync if it gets a read lease. That is on overlayfs's inode, and the mapping holds only the upper file.
+. "${LIB:?}/preamble.bash"
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed. CONTROL=1 leaves the trigger out.
 # OVERLAY has more options for the overlay, and UPPER those of the file system under it.
-set -u
-SB=$(realpath "${1:?path of swarmboot}"); SRC=$PWD; W=$(mktemp -d "${TMPDIR:-/var/tmp}/sbr.XXXXXX"); cd "$W" || exit 2; PIDS=(); CONTROL=${CONTROL:-0}
-undo() { :; }
-cleanup() { kill "${PIDS[@]}" 2>/dev/null; wait 2>/dev/null; undo; cd /; rm -rf "$W"; }
-trap cleanup EXIT
-broken() { echo "BROKEN: $*"; exit 2; }
-await() { local end=$((SECONDS + $1)); shift; until "$@" >/dev/null 2>&1; do [ $SECONDS -lt $end ] || return 1; sleep 0.1; done; }
-: >sb.toml; export SWARMBOOT_CONFIG=$W/sb.toml SWARMBOOT_KEY=$W/k SWARMBOOT_MONITOR=off NO_PROXY=127.0.0.1
-O=127.0.0.1:$PORT; "$SB" keygen --out k >/dev/null 2>&1 || broken keygen
-"$SB" origin --listen $O --store s 2>origin.log & PIDS+=($!)
-await 10 "$SB" images --origins $O || broken "the origin did not start"
-node() { "$SB" node --listen 127.0.0.1:$((PORT + 1)) --origins $O --data n --no-keep-awake --memory 256MiB 2>>node.log & NODE=$!; PIDS+=($!)
-  await 10 "$SB" status --data n || broken "the node did not start"; }
-node
+name_origins $A; origin A; MEMORY=256MiB
+node 1
 # A file system of its own, so that no other program's work cleans the file's pages.
-truncate -s 320M fs.img; mkdir fs merged; mkfs.ext4 -q fs.img && mount ${UPPER:--o loop} fs.img fs || broken "no file system"
-undo() { umount "$W/merged" "$W/fs"; }
+truncate -s 320M fs.img; mkdir fs merged; mkfs.ext4 -q fs.img && mount -t "${UPPER:-ext4}" "$(loop_device fs.img)" fs || broken "no file system"
 mkdir fs/{lower,upper,work}; mount -t overlay o -o "${OVERLAY:-}lowerdir=$W/fs/lower,upperdir=$W/fs/upper,workdir=$W/fs/work" merged || broken "no overlayfs"
 { printf old; head -c $((256 * 1024 * 1024 - 6)) /dev/urandom; printf old; } >merged/disk.raw; sync -f fs
 # An earlier release: new pieces are read twice, which notices some changes by luck, and known ones only once.
-"$SB" publish merged/disk.raw --format raw --name rc0 --to $O >/dev/null 2>err || broken "$(cat err)"
+"$SB" publish merged/disk.raw --format raw --name rc0 >/dev/null 2>err || broken "$(cat err)"
 cat >writer.py <<'PY'
 import mmap, os, subprocess, sys, time
 with open("merged/disk.raw", "r+b") as f: disk = mmap.mmap(f.fileno(), 0)
@@ -40,12 +27,12 @@ while not disk.closed and publish.poll() is None:
 sys.exit(publish.wait())
 PY
 for name in rc1 rc2 rc3; do # write-back that happens to fall inside a publish moves the mtime
-  if ! python3 writer.py "$CONTROL" "$SB" publish merged/disk.raw --format raw --name $name --to $O >/dev/null 2>err; then
+  if ! python3 writer.py "$CONTROL" "$SB" publish merged/disk.raw --format raw --name $name >/dev/null 2>err; then
     [ "$CONTROL" != 1 ] && ! grep -q Traceback err || broken "$(cat err)"
     echo "refused: $(tail -1 err)"; continue
   fi
-  uri=$("$SB" attach $name --vm $name --read-only --data n) && qemu-img convert -f raw -O raw "$uri" seen.raw || broken "cannot read the image"
+  uri=$("$SB" attach $name --vm $name --read-only) && qemu-img convert -f raw -O raw "$uri" seen.raw || broken "cannot read the image"
   seen="$(head -c 3 seen.raw) $(tail -c 3 seen.raw)"
-  [ "$seen" = "old new" ] && { echo "WRONG: publish exited 0 and bound a torn image, with the old first sector and the new last one"; exit 1; }
+  [ "$seen" = "old new" ] && wrong "publish exited 0 and bound a torn image, with the old first sector and the new last one"
 done
 echo "no torn image was bound"

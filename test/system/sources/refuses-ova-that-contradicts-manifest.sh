@@ -1,14 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1573: I11 (damaged downloads are refused): an OVA of the right length with 1 MiB of zeros in it, as a parallel download that lost a part
 # leaves, is published as another disk with exit 0, although the OVA's own manifest (.mf, before the disk) gives the disk's SHA-256.
 # The OVF specification has a reader verify it, and gzip's and zip's checksums are heeded. Cause: diskSearch.nextDisk
 # (internal/image/publish/members.go) skips the manifest unread, and openArchive hashes no member. CONTROL=1 leaves the OVA whole.
-set -u
-[ -n "${UNSHARED:-}" ] || UNSHARED=1 exec unshare --net --mount bash "$0" "$@"
-ip link set lo up || exit 2
-SB=$(realpath "${1:?path of swarmboot}") CONTROL=${CONTROL:-0}; W=$(mktemp -d); cd "$W" || exit 2
-trap '{ kill -9 $(jobs -pr); wait; cd /; rm -rf "$W"; } 2>/dev/null' EXIT
-: >sb.toml; export SWARMBOOT_CONFIG=$W/sb.toml XDG_CACHE_HOME=$W/cache
+. "${LIB:?}/preamble.bash"
 mkdir tree; head -c 12M /dev/urandom >tree/data; truncate -s 64M disk.raw; mkfs.ext4 -q -d tree disk.raw || exit 2
 qemu-img convert -f raw -O vmdk disk.raw vm-disk1.vmdk || exit 2
 echo '<?xml version="1.0"?><Envelope xmlns:ovf="urn:ovf"><References><File ovf:id="f" ovf:href="vm-disk1.vmdk"/></References></Envelope>' >vm.ovf
@@ -17,4 +12,4 @@ tar --format=ustar -cf vm.ova vm.ovf vm.mf vm-disk1.vmdk || exit 2
 [ "$CONTROL" = 1 ] || dd if=/dev/zero of=vm.ova bs=1M seek=6 count=1 conv=notrunc status=none
 want=$("$SB" publish disk.raw --name raw --store s 2>/dev/null | tail -n 1); [ -n "$want" ] || exit 2
 "$SB" publish vm.ova --name rc1 --store s >out 2>log || { [ "$CONTROL" = 1 ] && exit 2; echo "refused: $(cat log)"; exit 0; }
-[ "$(tail -n 1 out)" = "$want" ] || { echo "WRONG: a disk that contradicts the OVA's manifest was published, with exit 0: $(grep 'a disk of' log | cut -d';' -f1)"; exit 1; }
+[ "$(tail -n 1 out)" = "$want" ] || wrong "a disk that contradicts the OVA's manifest was published, with exit 0: $(grep 'a disk of' log | cut -d';' -f1)"

@@ -1,9 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2486: a later part of a split qcow2 file was published as a raw disk, if the first part held all of the image's present data.
-# CONTROL=1 keeps that data in the later parts. Usage: $0 PATH_TO_SWARMBOOT.
-PORT=23460
-. "$(dirname "$0")/../lib/farm.bash"
-head -c 1M /dev/urandom >disk && truncate -s 8M disk && head -c 6M /dev/urandom >more && qemu-img convert -f raw -O qcow2 disk reverted &&
+# CONTROL=1 keeps that data in the later parts.
+. "${LIB:?}/preamble.bash"
+head -c 1M /dev/urandom >disk && truncate -s 8M disk && head -c 6M /dev/urandom >"more" && qemu-img convert -f raw -O qcow2 disk reverted &&
   qemu-img snapshot -c before reverted && qemu-io -c 'write -s more 2M 6M' reverted >/dev/null && qemu-img snapshot -c after reverted &&
   qemu-img convert -f raw -O qcow2 disk trimmed && qemu-io -c 'write -s more 2M 6M' trimmed >/dev/null || broken images
 [ "$CONTROL" = 1 ] || { qemu-img snapshot -a before reverted && qemu-io -d unmap -c 'discard 2M 6M' trimmed >/dev/null; } || broken "going back"

@@ -1,14 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1570: I11, I5 (a differencing image is refused): the VMDK of a VirtualBox snapshot or linked clone is published with exit 0 and no warning,
 # with zeros for all of its parent's data, also under --follow-backing. The name is spent. VirtualBox leaves parentCID at ffffffff,
 # writes no parentFileNameHint, and names the parent only in ddb.uuid.parent. Cause: describeVMDK (internal/image/publish/vmdk.go)
 # looks only at the first two. CONTROL=1 publishes a whole disk, whose ddb.uuid.parent is all zeros.
-set -u
-[ -n "${UNSHARED:-}" ] || UNSHARED=1 exec unshare --net --mount bash "$0" "$@"
-ip link set lo up || exit 2
-SB=$(realpath "${1:?path of swarmboot}") CONTROL=${CONTROL:-0}; W=$(mktemp -d); cd "$W" || exit 2
-trap '{ kill -9 $(jobs -pr); wait; cd /; rm -rf "$W"; } 2>/dev/null' EXIT
-: >sb.toml; export SWARMBOOT_CONFIG=$W/sb.toml XDG_CACHE_HOME=$W/cache
+. "${LIB:?}/preamble.bash"
 mkdir tree; head -c 6M /dev/urandom >tree/data; truncate -s 64M disk.raw; echo , | sfdisk -q disk.raw && mkfs.ext4 -q -E offset=1048576 -d tree disk.raw 63M || exit 2
 if [ "$CONTROL" = 1 ]; then parent=00000000-0000-0000-0000-000000000000; cp disk.raw held.raw
 else parent=7d1f3c52-9a40-4b6e-8c11-2f5a6e0b9d37; head -c 2M disk.raw >held.raw; truncate -s 64M held.raw; fi # The guest has rewritten its first 2 MiB.
@@ -20,4 +15,4 @@ with open('snapshot.vmdk', 'r+b') as f:
 E
 want=$("$SB" publish disk.raw --name raw --store s 2>/dev/null | tail -n 1); [ -n "$want" ] || exit 2
 "$SB" publish snapshot.vmdk --name rc1 --store s >out 2>log || { [ "$CONTROL" = 1 ] && exit 2; echo "refused: $(cat log)"; exit 0; }
-[ "$(tail -n 1 out)" = "$want" ] || { echo "WRONG: a snapshot's changes were published as a whole disk, with exit 0: $(cut -d';' -f1 log)"; exit 1; }
+[ "$(tail -n 1 out)" = "$want" ] || wrong "a snapshot's changes were published as a whole disk, with exit 0: $(cut -d';' -f1 log)"

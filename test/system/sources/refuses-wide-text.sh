@@ -1,14 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X178, docs/publishing.md: publish refuses a damaged download, such as a server's error page in place of the disk.
 # A page in UTF-32, and JSON in UTF-16 with no byte order mark, are published as disks, and their names are spent.
 # Cause: identify (internal/image/publish/sniff.go) knows UTF-16 without a mark only as markup, and UTF-32 not at all.
 # CONTROL=1 has them in UTF-8.
-# Usage: $0 PATH_TO_SWARMBOOT, as root. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-. "$(dirname "$0")/../lib/start-store.bash"
-pub() { [ -e "$1.raw" ] || head -c "${SIZE:-4M}" /dev/urandom >"$1.raw"; await 20 sb publish "$1.raw" --force-raw --name "$1" "${@:2}" || broken "publish $1"; }
-export HOME=$W XDG_CACHE_HOME=$W/cache TMPDIR=$W SWARMBOOT_CONFIG=$W/sb.toml SWARMBOOT_KEY=$W/k SWARMBOOT_DATA=$W/n1 SWARMBOOT_MONITOR=off
-: >sb.toml; sb keygen --out k || broken keygen
-
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; published=
 echo '<html><body>403 Forbidden</body></html>' >page; echo '{"error": "forbidden"}' >json
 codes="UTF-16LE UTF-16BE UTF-32 UTF-32LE UTF-32BE"; [ "$CONTROL" = 1 ] && codes=UTF-8

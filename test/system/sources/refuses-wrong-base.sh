@@ -1,14 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X104, promise 6: a name is given only to bytes that are proven. rc3.qcow2 is an overlay on rc2.qcow2, which is one on rc1.qcow2.
 # Where the backing files are absent, `publish rc3.qcow2 --base rc1` exits 0, and spends the name on a disk that never existed.
 # Cause: input.openBase (internal/image/publish/base.go) can check the base only by a note of a backing file that is present.
 # CONTROL=1 gives --base rc2, and has the overlay record rc2's digest. That must be published.
-# Usage: $0 PATH_TO_SWARMBOOT, as root. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-. "$(dirname "$0")/../lib/start-store.bash"
-gives() { rm -f got.raw; timeout 20 "$SB" export "$1" got.raw "${@:3}" >said 2>&1 && cmp -s got.raw "$2.raw"; } # gives WORD IMAGE
-export HOME=$W XDG_CACHE_HOME=$W/cache TMPDIR=$W SWARMBOOT_CONFIG=$W/sb.toml SWARMBOOT_KEY=$W/k SWARMBOOT_DATA=$W/n1 SWARMBOOT_MONITOR=off
-: >sb.toml; sb keygen --out k || broken keygen
-
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; head -c 4M /dev/urandom >first.raw; mkdir elsewhere
 qemu-img convert -f raw -O qcow2 first.raw rc1.qcow2 && await 20 sb publish rc1.qcow2 --name rc1 || broken rc1
 for n in 2 3; do

@@ -1,15 +1,13 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X71: a zstd file of one byte and then 1 TiB of zeros took minutes to refuse.
 # Cause: until 256 GiB were unpacked, it looked like a nearly empty disk.
-# CONTROL=1 gives --size, and sets no time. Usage: $0 PATH_TO_SWARMBOOT.
+# CONTROL=1 gives --size, and sets no time.
 # Timed.
 # Runs alone.
-set -u
-SB=$(realpath "${1:?path of swarmboot}"); W=$(mktemp -d); trap 'rm -rf "$W"' EXIT; cd "$W" || exit 2
-: >empty.toml; export SWARMBOOT_CONFIG=$W/empty.toml
+. "${LIB:?}/preamble.bash"
 printf '\1' | zstd >bomb.zst && head -c 256M /dev/zero | zstd >zeros || exit 2
 yes zeros | head -n 4096 | xargs cat >>bomb.zst || exit 2
-seconds=5 size=(); [ "${CONTROL:-0}" = 1 ] && seconds=0 size=(--size 64MiB)
+seconds=5 size=(); [ "$CONTROL" = 1 ] && seconds=0 size=(--size 64MiB)
 time timeout $seconds "$SB" publish bomb.zst "${size[@]}" --name a --store s >log 2>&1
-[ $? = 124 ] && { echo "WRONG: still unpacking after $seconds s"; exit 1; }
+[ $? = 124 ] && wrong "still unpacking after $seconds s"
 grep -q -e --size log || { cat log; exit 2; }

@@ -1,11 +1,11 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N540: W7 (a full host can still keep, expire, detach and drain). Another program uses up the inodes of the data file system.
 # Ten guests then make their first write. After that `detach --keep` fails with "no space left on device", and a drain is not saved. 0.3.0 fails the writes, and does both.
 # The cause: since N303's fix, head (internal/disk/overlay/write.go) and acknowledge (receipt.go) make a guest's segments and receipts from the node's reserve
 # of 16 files (internal/node/records/reserve.go). They keep those inodes, and nothing leaves a part for the node's own records.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 leaves out the guests' writes.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../lib/farm.py" "$(realpath "$(dirname "$0")/../lib/inodes.py")" <<'PY'
-import sys; exec(open(sys.argv[2]).read()); exec(open(sys.argv[3]).read())
+# CONTROL=1 leaves out the guests' writes.
+. "${LIB:?}/preamble.bash"
+in_python inodes.py <<'PY'
 small_host(1024); leave_failed_disk()
 guests = [connect(attach(f"v{i}")) for i in range(10)]; time.sleep(1); use_up_inodes()
 errors = [] if CONTROL else [d.write(0, b"2" * 4096) for d in guests]

@@ -1,11 +1,11 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N668: W7 (a full host can still keep, expire, detach and drain). N540 again, with 60 guests that go on trying to write, 50 times a second.
 # The node's half of the reserve is there when `detach --keep` begins. It is soon gone, and the keep fails with "no space left on device", or the drain is not saved.
 # The cause was that a guest's new file took each inode that the node had freed, before the node tried again.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 has each guest try once.
+# CONTROL=1 has each guest try once.
 # Runs alone.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../lib/farm.py" "$(realpath "$(dirname "$0")/../lib/inodes.py")" <<'PY'
-import sys; exec(open(sys.argv[2]).read()); exec(open(sys.argv[3]).read())
+. "${LIB:?}/preamble.bash"
+in_python inodes.py <<'PY'
 small_host(2048); leave_failed_disk()
 guests = [connect(attach(f"v{i}")) for i in range(60)]; time.sleep(1); use_up_inodes()
 def guest(d):

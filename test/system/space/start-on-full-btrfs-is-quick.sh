@@ -1,8 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X184: at each start a node sets the 2,048 attributes that its reserve has already. A full Btrfs takes seconds to refuse them all.
-# This counts the tries, since their time depends on the machine. CONTROL=1 uses no Btrfs. Needs a loop device.
-PORT=7880
-. "$(dirname "$0")/../lib/farm.bash"
+# This counts the tries, since their time depends on the machine. CONTROL=1 uses no Btrfs.
+. "${LIB:?}/preamble.bash"
 [ "$CONTROL" = 1 ] || { truncate -s 256M dev && mkfs.btrfs -q dev >/dev/null && mkdir fs && mount -o loop dev fs && mkdir fs/n1 && ln -s fs/n1 n1; } || broken mount
 farm "$A"; origin A; node 1
 await 20 test -s n1/reserve/15 || broken "the reserve"

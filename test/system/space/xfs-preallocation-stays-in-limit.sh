@@ -1,12 +1,11 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N848: docs/hosts.md (live data can fill 85% of --overlay-limit, which bounds the overlay, as --cache-size does the cache). On XFS with default options, both took 1.75 times
 # their files' lengths. The cause was that XFS sets room aside past the end of a growing file, and keeps it for minutes while the file is open.
-# Usage: $0 PATH_TO_SWARMBOOT. Needs XFS. Exits 0 when the product is right, 1 on the bug, and 2 if the set-up failed. CONTROL=1 mounts with allocsize=64k.
-exec unshare -n -m python3 - "${1:?path of swarmboot}" "$(dirname "$0")/../lib/farm.py" <<'PY'
-import sys; exec(open(sys.argv[2]).read())
-O = os.environ["SWARMBOOT_ORIGINS"] = "127.0.0.1:23190"
-origin(); until(lambda: sb("images", check=False).returncode == 0); image("a", 96)
-sh(f"truncate -s 1G dev; mkfs.xfs -q -K dev; mkdir fs; mount -o loop{',allocsize=64k' * CONTROL} dev fs"); mounts.append(W + "/fs")
+# CONTROL=1 mounts with allocsize=64k.
+. "${LIB:?}/preamble.bash"
+in_python <<'PY'
+lone_origin(); image("a", 96)
+sh(f"truncate -s 1G dev; mkfs.xfs -q -K dev; mkdir fs; mount -o loop{',allocsize=64k' * CONTROL} dev fs")
 daemon("n", "node", "--listen", "127.0.0.1:23200", "--data", "fs/n", "--memory", "128MiB", "--cache-size", "256MiB", "--no-keep-awake"); until(lambda: status("fs/n"))
 def taken(folder, *how): # du fails if the node renames a file under it, and only a whole count is taken
     counts = (sp.run(["du", "-sm", *how, folder], stdout=sp.PIPE) for _ in range(100))

@@ -1,10 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X138: between steps 3 and 5 of the upgrade from 0.4.0, the upgraded origin loses its disk. It gave no tag until the other was upgraded.
 # See journal/bugs/X138-origin-emptied-in-upgrade.md. CONTROL=1 leaves it its disk.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-[ -n "${ISOLATED:-}" ] || { unshare -n true || exit 2; ISOLATED=1 exec unshare -n bash "$0" "$@"; }
-ip link set lo up; PORT=26650
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 release bd3661c; farm $A $B; BIN=$OLD; origin A; origin B; pub rc --tag latest; await 30 "$OLD" images --check || broken check
 unset BIN; stop A; [ "$CONTROL" = 1 ] || rm -r sA; origin A
 await 10 "$SB" export latest out.raw || wrong "both origins are up, and the tag is refused"

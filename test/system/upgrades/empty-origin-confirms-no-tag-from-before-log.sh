@@ -1,10 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2273: after the upgrade from 0.4.0, one origin goes back to a snapshot of its machine from before it, and the other is emptied.
 # The empty one confirmed the old tag to a host that had the receipt of its move. CONTROL=1 leaves the second its disk.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-[ -n "${ISOLATED:-}" ] || { unshare -n true || exit 2; ISOLATED=1 exec unshare -n bash "$0" "$@"; }
-ip link set lo up; PORT=22730
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 release bd3661c; farm $A $B; BIN=$OLD; origin A; origin B; pub good; pub bad --tag latest; await 30 "$OLD" images --check || broken check
 stop A B; cp -a sB snapshot; unset BIN; origin A; origin B
 await 30 "$SB" tag good latest || broken "the rollback"

@@ -1,15 +1,11 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X172, promise 1: a --file was mounted by 0.5.0. After the upgrade, a program that has it open still misses writes through the socket.
 # Cause: the file keeps its old server, which has the kernel cache pages and takes no lease. CONTROL=1 mounts it with the new program.
 # Open bug.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 release 88dce62a; [ "$CONTROL" = 0 ] || OLD=$SB
 farm $A; origin A; pub rc1; BIN=$OLD node 1
-NEW=$SB SB=$OLD; . "$SRC/test/system/lib/file.bash"; SB=$NEW
+NEW=$SB SB=$OLD; . "$LIB/file.bash"; SB=$NEW
 stop 1; node 1
 python3 -c '
 import mmap, os, subprocess, sys

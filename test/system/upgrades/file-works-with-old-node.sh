@@ -1,11 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1840: the program has been upgraded, and the node of 0.5.0 still runs. `run --file` exits 2, since the node does not understand the request.
 # Cause: the attach has the new field "file", and a node refuses unknown fields. CONTROL=1 upgrades the node too.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net --mount bash "$0" "$@"
-ip link set lo up || exit 2
-PORT=7400
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm "$A"; origin A; pub rc1
 release 88dce62a; [ "$CONTROL" = 0 ] || OLD=$SB
 BIN=$OLD node 1

@@ -1,10 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X61, promise 7: in an upgrade, a tag moves on the origin that is still old. That one stops, and the other goes on by `forget --force`.
 # When it returns, its move is dropped without a word. Cause: only a founding reads an older catalogue (journal/bugs/X61-forced-upgrade-drops-later-tag.md).
 # CONTROL=1 leaves out the forget.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-PORT=27920
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 release bd3661c; farm $A $B; BIN=$OLD; origin A; origin B; pub rc1; pub rc2 --tag latest; stop A
 "$OLD" tag rc1 latest --min-origins 1 >/dev/null || broken tag
 stop B; BIN=; origin A; [ "$CONTROL" = 1 ] || "$SB" forget --force $B >/dev/null || broken forget

@@ -1,15 +1,12 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N94: O11: a guest has filled its host's XFS disk, as 0.2.0 allowed, and the package upgrade restarts the node. The new node exits
 # ("control.sock: bind: no space left on device"), so no disk on the host is served, and `detach` cannot make room. The old one could not
 # restart either, but the upgrade forces the restart, and its steps do not warn. Cause: Dir.Listen (node/datadir) relies on a reserve
 # that 0.2.0 never made. CONTROL=1 is the corrected procedure: make room first.
-# Needs Go, mkfs.xfs and qemu-io. Usage: $0 PATH_TO_SWARMBOOT, from the project's root.
 # Open bug.
-[ -n "${INSIDE:-}" ] || INSIDE=1 exec unshare -m "$0" "$@"
-PORT=26760
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 release efbb8a3; truncate -s 320M disk.img; mkdir fs; mkfs.xfs -q disk.img && mount -o loop disk.img fs || broken mount
-mkdir fs/node; ln -s fs/node n1; farm $A; export SWARMBOOT_DATA=$W/n1; BIN=$OLD; origin A; pub rc1; node 1
+mkdir fs/node; ln -s fs/node n1; farm $A; BIN=$OLD; origin A; pub rc1; node 1
 uri=$("$OLD" attach rc1 --vm small) && qemu-io -f raw "$uri" -c 'write -P 7 0 64k' -c flush >/dev/null || broken attach
 big=$("$OLD" attach rc1 --vm big --size 1G) || broken attach
 qemu-io -f raw "$big" -c 'write -P 1 0 1G' >/dev/null 2>&1; for i in $(seq 40); do qemu-io -f raw "$big" -c "write ${i}00k 60k"; done >/dev/null 2>&1

@@ -1,12 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1540: A farm of 0.5.0 is upgraded machine by machine, under a guest that goes on reading. It keeps its whole log and takes changes throughout.
 # A member can go back until the last has been upgraded, and is shut out from then on.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on a bug, 0 when the product is right, 2 if the set-up failed. SWARMBOOT_050 may name that release's program.
-[ -n "${ISOLATED:-}" ] || { unshare -n true || exit 2; ISOLATED=1 exec unshare -n bash "$0" "$@"; }
-ip link set lo up; PORT=26580
-. "$(dirname "$0")/../lib/farm.bash"
-SWARMBOOT_OLD=${SWARMBOOT_050:-} release 88dce62a; export SWARMBOOT_DATA=$W/n1
-witness() { SB=${BIN:-$SB} witnessed $A $B; }
+. "${LIB:?}/preamble.bash"
+release 88dce62a
+farm_with_witness $A $B
 has_version() { local m; for m in A B V; do grep -q "^{\"version\":$1," s$m/log.json || return; done; }
 step=0
 works() { step=$((step + 1)); pub rc$step --tag latest

@@ -1,9 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2485: a host that ran 0.5.0 when a restore's loss was accepted still calls a restored image removed after its upgrade.
-# CONTROL=1 upgrades the host before the restore. Usage: $0 PATH_TO_SWARMBOOT.
-PORT=23470
-. "$(dirname "$0")/../lib/farm.bash"
-SWARMBOOT_OLD=${SWARMBOOT_050:-} release 88dce62a
+# CONTROL=1 upgrades the host before the restore.
+. "${LIB:?}/preamble.bash"
+release 88dce62a
 farm "$A"; origin A; BIN=$OLD node 1; pub gone; pub x
 await 20 "$SB" rm gone && await 20 "$SB" backup --store sA --out copy && await 20 "$SB" rm x || broken "rm or backup"
 has_heard() { tr -d ' \t\n' <n1/host.json | grep -F '"removed":["gone","x"]'; }

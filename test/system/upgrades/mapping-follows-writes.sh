@@ -1,14 +1,10 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2251 and X172, promise 1: a --file was mapped under a node of 0.5.0. It missed writes through the socket, also after that node's upgrade.
 # Cause: that node grants no lease, so nobody had one to recall. CONTROL=1 starts with the new node.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net --mount bash "$0" "$@"
-{ ip link set lo up && mount -t tmpfs shm /dev/shm; } || exit 2
-PORT=7400
-# shellcheck source=test/system/lib/farm.bash
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 release 88dce62a; [ "$CONTROL" = 0 ] || OLD=$SB
 farm $A; origin A; pub rc1; BIN=$OLD node 1
-. "$SRC/test/system/lib/file.bash"
+. "$LIB/file.bash"
 coproc READER { exec python3 -uc '
 import mmap, os, sys
 pages = mmap.mmap(os.open("fs.raw", os.O_RDONLY), 4096, prot=mmap.PROT_READ); print("mapped")

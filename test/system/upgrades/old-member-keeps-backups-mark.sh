@@ -1,9 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2241, promise 7: a farm is restored from a copy by `backup` while its witness still runs 0.5.0. The emptied witness took the log
 # without its mark, and then vouched for it, so the old tag was confirmed. CONTROL=1 upgrades the witness before the restore.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-PORT=28640
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 release 88dce62a
 all() { SB=$OLD witnessed $A $B; origin A; origin B; }
 awake() { "$SB" tags --origins "$1" >said 2>&1 || grep -q lost-history said; }

@@ -1,14 +1,9 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1780, promise 6: gc takes nothing that a standalone run reads. A run that began while the origin had 0.5.0 loses its image
 # after the upgrade. Cause: Client.Hold stops asking once the origins have refused.
-# CONTROL=1 begins with today's origin. SWARMBOOT_050 may name that release's program.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-[ -n "${ISOLATED:-}" ] || { unshare -n true || exit 2; ISOLATED=1 exec unshare -n bash "$0" "$@"; }
-ip link set lo up; PORT=27800
-. "$(dirname "$0")/../lib/farm.bash"
-export XDG_CACHE_HOME=$W/cache TMPDIR=$W
-
-SWARMBOOT_OLD=${SWARMBOOT_050:-} release 88dce62a; [ "$CONTROL" = 1 ] && OLD=$SB
+# CONTROL=1 begins with today's origin.
+. "${LIB:?}/preamble.bash"
+release 88dce62a; [ "$CONTROL" = 1 ] && OLD=$SB
 farm $A; BIN=$OLD origin A; SIZE=16M pub rc1
 "$SB" run rc1 --standalone -- sh -c 'touch started; until [ -e go ] || [ ! -e started ]; do sleep .1; done
   timeout 30 qemu-img compare -f raw -F raw "$SWARMBOOT_URI" rc1.raw' >job.log 2>&1 & job=$!

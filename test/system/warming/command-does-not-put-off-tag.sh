@@ -1,13 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1783, promise 6: under --warm the origins move tags once the hosts are warm. A publish finds no host up. Later one starts, and
 # `warm --farm --wait` exits 0. The tag stays for up to 10 minutes, and for ever if that command is repeated sooner.
 # Cause: Origin.finishWarming counts its growing pause from anybody's last order. CONTROL=1 warms only once, and waits.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-[ -n "${ISOLATED:-}" ] || { unshare -n true || exit 2; ISOLATED=1 exec unshare -n bash "$0" "$@"; }
-ip link set lo up; PORT=27800
-. "$(dirname "$0")/../lib/farm.bash"
-export XDG_CACHE_HOME=$W/cache TMPDIR=$W
-
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1 --tag latest; head -c 4M /dev/urandom >rc2.raw
 "$SB" publish rc2.raw --force-raw --name rc2 --tag latest --warm >publish.log 2>&1 && broken "the publish succeeded"
 tried_twice() { [ "$(grep -c 'failed to warm' A.log)" -ge 2 ]; }; await 40 tried_twice || broken "the origin has not tried"

@@ -1,7 +1,6 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X206: a warming does not end while a host is drained and put back every few seconds. CONTROL=1 drains nothing.
-PORT=7900
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm "$A"; origin A; node 1; node 2; node 3; SIZE=2M pub rc1
 draining() { while "$SB" drain --data n1; sleep .5; "$SB" drain --undo --data n1; do sleep 2.5; done; }
 [ "$CONTROL" = 1 ] || draining >drain.log 2>&1 &

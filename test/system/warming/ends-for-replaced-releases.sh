@@ -1,13 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1787: four releases in a row fail to warm on a host with a small cache. From then on the origin warms all four, again and again,
 # so they push each other out of every cache, and an idle farm never stops fetching. 0.5.0 falls quiet.
 # Cause: Catalog.Warming lists releases whose tags are promised to a newer one. CONTROL=1 gives the releases no tag.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-[ -n "${ISOLATED:-}" ] || { unshare -n true || exit 2; ISOLATED=1 exec unshare -n bash "$0" "$@"; }
-ip link set lo up; PORT=27800
-. "$(dirname "$0")/../lib/farm.bash"
-export XDG_CACHE_HOME=$W/cache TMPDIR=$W
-
+. "${LIB:?}/preamble.bash"
 tag=(--tag latest); [ "$CONTROL" = 1 ] && tag=()
 farm $A; origin A; pub rc0 --tag latest; node 1 --cache-size 100MiB
 for i in 1 2 3 4; do head -c 40M /dev/urandom >rc.raw

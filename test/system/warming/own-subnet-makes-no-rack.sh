@@ -1,11 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1761: hosts with /32 addresses and no --rack each counted as a rack, had to hold the whole image, and so failed `warm --farm`.
 # Cause: subnetOf (internal/node/address.go) took any subnet for a rack. CONTROL=1 gives them one /24.
-# Usage: $0 PATH_TO_SWARMBOOT, as root. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net bash "$0" "$@"
-ip link set lo up || exit 2
-PORT=7400
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; SIZE=32M pub base
 for i in 1 2 3 4; do
   ip address add "192.0.2.$i/$((CONTROL ? 24 : 32))" dev lo || broken address

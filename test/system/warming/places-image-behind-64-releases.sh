@@ -1,52 +1,19 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1667: R12: a tagged image that a host boots in every job is never placed once 64 newer releases exist, of whatever other images.
 # The manual gives no such limit. Cause: Origin.announce (internal/origin/announce.go) lists only the newest 64 releases, and
 # earnedImages.review (internal/node/earned.go) passes over an earned image that the list lacks.
-# CONTROL=1 publishes 63 newer ones. Needs qemu-io. Usage: $0 PATH_TO_SWARMBOOT, as root.
-[ -n "${INSIDE:-}" ] || INSIDE=1 exec unshare --net --mount "$0" "$@"
-ip link set lo up || exit 2
-exec /usr/bin/python3 - "${1:?path of swarmboot}" <<'PY'
-import atexit, json, os, re, shutil, signal, socket, subprocess as sp, sys, tempfile, time
-SB, CONTROL, W, PROCS = os.path.realpath(sys.argv[1]), os.environ.get("CONTROL") == "1", tempfile.mkdtemp(), []
-def cleanup():
-    for p in PROCS:
-        try: os.killpg(p.pid, signal.SIGKILL)
-        except OSError: pass
-        p.wait()
-    shutil.rmtree(W, ignore_errors=True)
-atexit.register(cleanup); signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-sys.excepthook = lambda *e: (sys.__excepthook__(*e), cleanup(), os._exit(2))
-def die(*why): print("set-up failed:", *why); sys.exit(2)
-def wrong(*why): print("WRONG:", *why); sys.exit(1)
-def right(*why): print("right:", *why); sys.exit(0)
-os.chdir(W); open("sb.toml", "w").close()
-os.environ.update(SWARMBOOT_CONFIG=W + "/sb.toml", SWARMBOOT_KEY=W + "/k", SWARMBOOT_MONITOR="off", HOME=W, TMPDIR=W)
-def spawn(log, *a, **more):
-    PROCS.append(sp.Popen([SB, *a], **{"stdin": sp.DEVNULL, **more}, stdout=open(log, "a"), stderr=sp.STDOUT, start_new_session=True)); return PROCS[-1]
-def sb(*a, t=60): return sp.run([SB, *a], stdin=sp.DEVNULL, capture_output=True, text=True, timeout=t)
-def must(*a):
-    r = sb(*a)
-    return r.stdout.strip() if r.returncode == 0 else die(a, r.stderr[-500:])
-def until(seconds, test):
-    end = time.time() + seconds
-    while not test():
-        if time.time() > end: return False
-        time.sleep(.05)
-    return True
-def farm(*origins): open("sb.toml", "w").write(f"origins = {json.dumps(origins)}\n")
-def node(i, *flags):
-    p = spawn(f"n{i}.log", "node", "--listen", f"127.0.0.1:{7100 + i}", "--data", f"n{i}", "--no-keep-awake", *flags)
-    return p if until(15, lambda: sb("status", "--data", f"n{i}").returncode == 0) else die("node", i)
-must("keygen", "--out", "k")
+# CONTROL=1 publishes 63 newer ones.
+. "${LIB:?}/preamble.bash"
+in_python <<'PY'
 A = "127.0.0.1:7000"; farm(A)
-spawn("origin.log", "origin", "--listen", A, "--store", "s")
-until(20, lambda: sb("images").returncode == 0) or die("origin")
+daemon("origin", "origin", "--listen", A, "--store", "s")
+until(answers)
 open("golden.raw", "wb").write(os.urandom(16 << 20)); must("publish", "golden.raw", "--format", "raw", "--name", "golden", "--tag", "stable")
 for i in range(63 if CONTROL else 64):
     open(f"x{i}.raw", "wb").write(os.urandom(8192)); must("publish", f"x{i}.raw", "--format", "raw", "--name", f"x{i}")
-node(1, "--memory", "256MiB")
+plain_node(1, "--memory", "256MiB")
 for _ in range(40): must("run", "stable", "--data", "n1", "--", "qemu-io", "-r", "-f", "raw", "{uri}", "-c", "read 0 4k")
 held = lambda: json.loads(must("status", "--data", "n1", "--json"))["cache"]["bytes"] >> 10
-until(30, lambda: held() >= 16 << 10) or wrong(f"30 s after 40 jobs on the image, its rack holds {held()} of 16384 KiB")
+within(30, lambda: held() >= 16 << 10) or wrong(f"30 s after 40 jobs on the image, its rack holds {held()} of 16384 KiB")
 right("the rack holds the image")
 PY

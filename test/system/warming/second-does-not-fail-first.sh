@@ -1,8 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2440: a warming that needs equal shares exits 1 if other commands warm the same image meanwhile, although the rack has room.
 # Saved rosters give the speeds here. CONTROL=1 runs no other command.
-PORT=7760
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm "$A"; origin A; SIZE=60M pub rc1
 for n in 1 2 3 4 5 6; do
   mkdir n$n

@@ -1,8 +1,7 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # X150: shares follow hosts' speeds and not their caches, so a warming fails although the rack has room. Saved rosters give the speeds here.
 # CONTROL=1 has all hosts equally fast.
-PORT=7730
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm "$A"; origin A; SIZE=60M pub rc1
 for n in 1 2 3 4 5 6; do
   mkdir n$n

@@ -1,12 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1760: racks of two hosts have no room for a copy each. They then held no whole copy even between them, as 0.5.0's did.
 # Cause: placeShare (internal/node/prefetch/pass.go) cut every host's share off at the same part of the image.
 # CONTROL=1 puts the hosts in one rack.
-# Usage: $0 PATH_TO_SWARMBOOT, as root. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-[ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net bash "$0" "$@"
-ip link set lo up || exit 2
-PORT=7400
-. "$(dirname "$0")/../lib/farm.bash"
+. "${LIB:?}/preamble.bash"
 farm $A; origin A; SIZE=48M pub base
 for i in 1 2 3 4 5 6; do node $i --rack "r$((CONTROL ? 0 : (i + 1) / 2))" --cache-size 60MiB --no-keep-awake; done
 listed() { [ "$("$SB" hosts | grep -c 127.0.0.1:74)" = 6 ]; }; await 20 listed || broken hosts

@@ -1,13 +1,8 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N1782, promise 6: under --warm the origins move tags once they have warmed the hosts. A host that reaches only one origin fails
 # to warm. publish exits 75 and says that no tag moves, and seconds later the other origin moves it.
 # Cause: Origin.finishWarming asks only its own hosts. CONTROL=1 lets that host reach both origins.
-# Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed.
-[ -n "${ISOLATED:-}" ] || { unshare -n true || exit 2; ISOLATED=1 exec unshare -n bash "$0" "$@"; }
-ip link set lo up; PORT=27800
-. "$(dirname "$0")/../lib/farm.bash"
-export XDG_CACHE_HOME=$W/cache TMPDIR=$W
-
+. "${LIB:?}/preamble.bash"
 only=(--origins "$A"); [ "$CONTROL" = 1 ] && only=()
 farm $A $B; origin A; origin B; pub rc1 --tag latest; node 1; node 2 --cache-size 16MiB "${only[@]}"
 head -c 64M /dev/urandom >rc2.raw
