@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Recorded boots as whole jobs under "run" on one warm host: on disks that end with their jobs, and on durable ones
-# (--keep-on-failure). Prints the slowest job of each round, and the time of 5,000 flushed writes.
+# Recorded boots as whole jobs under "run" on one warm host. Prints the slowest job of each round, the time of 5,000 flushed writes,
+# also with QEMU dropping the flushes, and that of jobs which do next to nothing.
 # Needs jq and qemu-img.
 #   bench/jobs.sh RAW_IMAGE TRACE...
 #   GUESTS  how many jobs run at once (default: "2 8")
@@ -13,11 +13,11 @@ traces=("${@:2}")
 start_origin
 start_node
 
-# boot COUNT FLAG... runs that many jobs at once, and fails if one of them does.
+# boot COUNT runs that many jobs at once, and fails if one of them does.
 boot() {
 	local pids=()
 	for ((i = 0; i < $1; i++)); do
-		"$BIN" run rc --data "$dir/node" "${@:2}" -- \
+		"$BIN" run rc --data "$dir/node" -- \
 			"$BIN" replay "${traces[i % ${#traces[@]}]}" '{uri}' --image "$image" --think-scale 0.0417 &
 		pids+=($!)
 	done
@@ -26,12 +26,16 @@ boot() {
 
 boot ${#traces[@]} >/dev/null
 sync
-for round in $(runs); do
-	for durable in $((round % 2)) $((1 - round % 2)); do # in turns, since the order may matter
-		for guests in ${GUESTS:-2 8}; do
-			echo "durable=$durable, $guests jobs: $(seconds boot "$guests" --keep-on-failure=$durable) s"
-		done
-		echo "durable=$durable, flushes: $(seconds "$BIN" run rc --data "$dir/node" --keep-on-failure=$durable -- \
-			qemu-img bench -f raw -w -c 5000 -d 1 --flush-interval 1 '{uri}') s"
+job() { "$BIN" run rc --data "$dir/node" -- "$@"; }
+flush() { job qemu-img bench -f raw -t "$1" -w -c 5000 -d 1 --flush-interval 1 '{uri}'; }
+idle() { for _ in {1..20}; do job true || return; done; }
+
+for _ in $(runs); do
+	for guests in ${GUESTS:-2 8}; do
+		echo "$guests jobs: $(seconds boot "$guests") s"
 	done
+	echo "flushes: $(seconds flush writeback) s"
+	echo "flushes under cache.no-flush: $(seconds flush unsafe) s"
+	echo "20 idle jobs: $(seconds idle) s"
+	echo "a job that leaves a watchdog: $(seconds job sh -c "sleep 600 & qemu-io -f raw -c 'read 0 4k' \"\$SWARMBOOT_URI\"") s"
 done
