@@ -19,6 +19,7 @@ import (
 	"swarmboot/internal/image/publish"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/chores"
 	"swarmboot/internal/origin/ingest"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/origin/originclient"
@@ -90,7 +91,7 @@ func TestARestartDoesNotMakeAnUnreadImageCount(t *testing.T) {
 	s.order(catalog.Command{Bind: &catalog.Binding{Record: record}})
 	disk := s.backup()
 	mend()
-	restarted := ingest.New(ingest.Config{FS: disk, Dir: "/store", Catalog: catalog.New(time.Now)})
+	restarted := ingest.New(ingest.Config{FS: disk, Dir: "/store", Catalog: catalog.New(time.Now), Tasks: chores.New(quiet)})
 	if !restarted.IsUnread(record.Name) {
 		t.Error("after a power cut, it would count as holding an image that it has not read")
 	}

@@ -40,22 +40,23 @@ type Config struct {
 // Announcer keeps the roster's list of images up to date.
 type Announcer struct {
 	config Config
+	ctx    context.Context // ends when the origin stops
 
 	announcing sync.Mutex      // held from listing the images to publishing the list
 	planned    map[string]bool // under announcing: whether each announced image's first plan is done
 }
 
 // New announces nothing yet.
-func New(config Config) *Announcer { return &Announcer{config: config} }
+func New(config Config) *Announcer { return &Announcer{config: config, ctx: config.Tasks.Context()} }
 
 // Follow passes each change on to the hosts.
 func (a *Announcer) Follow() {
-	for retry.Sleep(a.config.Tasks.Context(), gatherPause) {
+	for retry.Sleep(a.ctx, gatherPause) {
 		changed := a.config.Catalog.Changed()
 		a.Announce()
 		select {
 		case <-changed:
-		case <-a.config.Tasks.Context().Done():
+		case <-a.ctx.Done():
 		}
 	}
 }
@@ -110,7 +111,7 @@ func (a *Announcer) planAhead(image store.Record) {
 	defer a.config.Tasks.Done()
 	for {
 		// Any other failure is reported to whoever needs the plan.
-		if _, err := a.config.Library.Plan(a.config.Tasks.Context(), image); !errors.Is(err, context.DeadlineExceeded) {
+		if _, err := a.config.Library.Plan(a.ctx, image); !errors.Is(err, context.DeadlineExceeded) {
 			break
 		}
 	}

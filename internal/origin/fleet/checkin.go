@@ -94,7 +94,10 @@ func (f *Fleet) CheckFarm(caller catalog.Caller) error {
 
 // welcome returns the first line for a host.
 func (f *Fleet) welcome(v *visit, clash bool) []byte {
-	welcome := originapi.Welcome{Version: f.config.Catalog.Host(v.Caller.ID).Version, Receipt: f.config.Member.Receipt(), Clash: clash, Origins: f.config.Catalog.Summary().Origins}
+	welcome := originapi.Welcome{
+		Version: f.config.Catalog.Host(v.Caller.ID).Version, Receipt: f.config.Member.Receipt(),
+		Clash: clash, Origins: f.config.Catalog.Summary().Origins,
+	}
 	for _, name := range v.Knows {
 		if _, err := f.config.Catalog.Image(name); errors.Is(err, originapi.ErrRemoved) {
 			welcome.Removed = append(welcome.Removed, name)

@@ -119,9 +119,9 @@ func (f *Fleet) unlistIfLeft(id string) {
 }
 
 func (f *Fleet) forgetLapsedHosts() {
-	for f.config.AwaitHosts(f.config.Tasks.Context()); retry.Sleep(f.config.Tasks.Context(), chores.LookPeriod); {
-		if f.config.Catalog.LapseDue() && f.config.Member.Report(f.config.Tasks.Context()) == nil {
-			_, _ = f.config.Member.Propose(f.config.Tasks.Context(), catalog.Command{Lapse: true}) // the origin's health tells why the log takes no entry
+	for f.config.AwaitHosts(f.ctx); retry.Sleep(f.ctx, chores.LookPeriod); {
+		if f.config.Catalog.LapseDue() && f.config.Member.Report(f.ctx) == nil {
+			_, _ = f.config.Member.Propose(f.ctx, catalog.Command{Lapse: true}) // the origin's health tells why the log takes no entry
 		}
 	}
 }

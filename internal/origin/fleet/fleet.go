@@ -57,6 +57,7 @@ type Config struct {
 // Fleet is the hosts, as one origin knows them.
 type Fleet struct {
 	config Config
+	ctx    context.Context // ends when the origin stops
 
 	visits    visits
 	callers   callers
@@ -66,7 +67,8 @@ type Fleet struct {
 
 // New gives the catalogue the hosts that the last run had answered, so the log must be open.
 func New(config Config) *Fleet {
-	f := &Fleet{config: config, visits: visits{open: map[*visit]bool{}, named: map[string][]*visit{}, cloned: map[string]bool{}}}
+	f := &Fleet{config: config, ctx: config.Tasks.Context()}
+	f.visits.open, f.visits.named, f.visits.cloned = map[*visit]bool{}, map[string][]*visit{}, map[string]bool{}
 	f.recallCallers()
 	return f
 }

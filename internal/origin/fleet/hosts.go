@@ -43,7 +43,7 @@ func (f *Fleet) hotSets(r *http.Request, image string) (map[string]*originapi.Ho
 		return nil, err
 	}
 	hot, _, _ := f.askingHot.Do(answer.Plan.Name.String(), func() (any, error) {
-		ctx, cancel := context.WithTimeout(f.config.Tasks.Context(), hotTimeout)
+		ctx, cancel := context.WithTimeout(f.ctx, hotTimeout)
 		defer cancel()
 		hot := map[string]*originapi.HotSet{}
 		for v, reply := range f.visits.askAll(ctx, originapi.Ask{Plan: &answer.Plan}) {

@@ -25,20 +25,21 @@ const (
 	endedPause = 3 * time.Millisecond
 )
 
-// RememberHosts carries the watcher's memos and ended VMs over restarts, and lists the hosts that have not come back. The catalogue knows which there are.
+// RememberHosts carries the watcher's memos and ended VMs over restarts, and lists the hosts that have not come back.
+// The catalogue knows which there are.
 func (f *Fleet) RememberHosts() {
 	// Without the first file hosts are missing, in no rack. Without the second, images' figures are marked as partial.
-	hosts := memoFile[[]dashboard.Memo]{disk: f.config.FS, path: filepath.Join(f.config.Dir, racksFile), version: racksVersion, current: f.config.Watcher.Memos,
-		pause: func(memos []dashboard.Memo) time.Duration { return time.Duration(len(memos)) * memoPause }}
-	ended := memoFile[dashboard.Past]{disk: f.config.FS, path: filepath.Join(f.config.Dir, endedFile), version: endedVersion, current: f.config.Watcher.Past,
-		pause: func(past dashboard.Past) time.Duration { return time.Duration(len(past.Ended)) * endedPause }}
+	hosts := memoFile[[]dashboard.Memo]{disk: f.config.FS, path: filepath.Join(f.config.Dir, racksFile), version: racksVersion,
+		current: f.config.Watcher.Memos, pause: func(memos []dashboard.Memo) time.Duration { return time.Duration(len(memos)) * memoPause }}
+	ended := memoFile[dashboard.Past]{disk: f.config.FS, path: filepath.Join(f.config.Dir, endedFile), version: endedVersion,
+		current: f.config.Watcher.Past, pause: func(past dashboard.Past) time.Duration { return time.Duration(len(past.Ended)) * endedPause }}
 	recall := f.config.Watcher.BeginRecall() // check-ins and lookups do not wait for the files, which are large in a large farm
 	f.config.Tasks.Go(func() {
 		recall(hosts.load(), ended.load())
 		defer func() { _ = ended.save() }()
 		muster := muster{expected: map[string]bool{}}
 		muster.known, _ = f.listedHosts()
-		if !retry.Sleep(f.config.Tasks.Context(), ReturnTime) {
+		if !retry.Sleep(f.ctx, ReturnTime) {
 			return
 		}
 		f.followHosts(&muster)

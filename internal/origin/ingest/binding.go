@@ -97,7 +97,7 @@ func (u *Uploads) OfferImage(r *http.Request, ref catalog.Ref) (none struct{}, _
 	if !record.Commit && u.config.Tasks.Enter() { // a release's plan is compiled while the store checks that it has every piece
 		go func() {
 			defer u.config.Tasks.Done()
-			_, _ = u.config.Library.Plan(u.config.Tasks.Context(), record) // whoever needs it hears of any failure
+			_, _ = u.config.Library.Plan(u.ctx, record) // whoever needs it hears of any failure
 		}()
 	}
 	return none, u.config.Replica.Shelve(record)

@@ -25,7 +25,7 @@ func (u *Uploads) finishPublishes() {
 		due = map[string]time.Time{}
 		for _, record := range u.config.Catalog.Unfinished() {
 			due[record.Name] = before[record.Name]
-			if time.Now().Before(due[record.Name]) || u.Readied(record.Digest) || u.config.Tasks.Context().Err() != nil || u.config.Member.Estranged() != nil {
+			if time.Now().Before(due[record.Name]) || u.Readied(record.Digest) || u.ctx.Err() != nil || u.config.Member.Estranged() != nil {
 				continue
 			}
 			if err := u.Finish(record); err != nil && !retry.Worthwhile(err) {
@@ -77,7 +77,7 @@ func (u *Uploads) Finish(record store.Record) error {
 
 // finishTagging reads even a safe image before its tags move, since the publish may have been a repair that was cut off.
 func (u *Uploads) finishTagging(record store.Record) error {
-	if err := u.config.Member.Confirm(u.config.Tasks.Context()); err != nil { // With no majority, the reading would be repeated in vain.
+	if err := u.config.Member.Confirm(u.ctx); err != nil { // With no majority, the reading would be repeated in vain.
 		return err
 	} else if err := u.ReadWhole(record); err != nil {
 		return err
@@ -96,7 +96,7 @@ func (u *Uploads) shelveWithHelp(record store.Record) error {
 	looks := last.(uint) + 1
 	u.incomplete.Store(record.Name, looks)
 	for _, peer := range u.config.Others {
-		if bits.OnesCount(looks) == 1 && u.config.Replica.Fetch(u.config.Tasks.Context(), peer, record) == nil {
+		if bits.OnesCount(looks) == 1 && u.config.Replica.Fetch(u.ctx, peer, record) == nil {
 			return u.config.Replica.Shelve(record)
 		}
 	}
@@ -109,7 +109,7 @@ func (u *Uploads) keepPromises(record store.Record, warm bool) error {
 	if len(tags) == 0 && u.config.Catalog.Pending(record.Name) == nil {
 		return nil
 	}
-	err := u.config.Shelf.Adopt(u.config.Tasks.Context(), catalog.Command{At: time.Now().UTC(), Bind: &catalog.Binding{Record: record, Promised: tags}})
+	err := u.config.Shelf.Adopt(u.ctx, catalog.Command{At: time.Now().UTC(), Bind: &catalog.Binding{Record: record, Promised: tags}})
 	if err == nil {
 		u.config.Log.Info("finished a publish that had broken off", "image", record.Name, "tags", tags)
 	}
@@ -120,7 +120,7 @@ func (u *Uploads) keepPromises(record store.Record, warm bool) error {
 func (u *Uploads) countRereaders(name string) int {
 	count := 1
 	for _, peer := range u.config.Others {
-		if stock, err := peer.Stock(u.config.Tasks.Context()); err == nil && slices.Contains(stock.Reread, name) && !u.config.Catalog.Farm().Excludes(stock.Farm) {
+		if stock, err := peer.Stock(u.ctx); err == nil && slices.Contains(stock.Reread, name) && !u.config.Catalog.Farm().Excludes(stock.Farm) {
 			count++
 		}
 	}

@@ -74,8 +74,9 @@ type Config struct {
 // Uploads are the publishes that an origin takes part in, from the first lease until the image is safe and its tags have moved.
 type Uploads struct {
 	config Config
+	ctx    context.Context // ends when the origin stops
 
-	leases  leases
+	leases  leaseTable
 	finding *semaphore.Weighted // leaves half of the cores to guests
 
 	unread     sync.Map // the store.Record, by name, of each image that was recorded before it was reread
@@ -89,7 +90,8 @@ type Uploads struct {
 func New(config Config) *Uploads {
 	u := &Uploads{
 		config:     config,
-		leases:     leases{places: semaphore.NewWeighted(MaxLeases), contributors: semaphore.NewWeighted(MaxLeases)},
+		ctx:        config.Tasks.Context(),
+		leases:     leaseTable{places: semaphore.NewWeighted(MaxLeases), contributors: semaphore.NewWeighted(MaxLeases)},
 		finding:    semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)+1) / 2),
 		unreadFile: unreadFile{recalled: make(chan struct{})},
 	}

@@ -19,8 +19,8 @@ import (
 // MaxLeases bounds the publishers' uploads under way, and apart from them the contributors', so that those can hold up no release.
 const MaxLeases = 16
 
-// leases are the publishes under way.
-type leases struct {
+// leaseTable has the publishes under way.
+type leaseTable struct {
 	places, contributors *semaphore.Weighted
 	open                 sync.Map // *publish, by its lease's ID
 }
@@ -75,7 +75,7 @@ func (u *Uploads) Lease(w http.ResponseWriter, r *http.Request) error {
 
 // hasPlace reports whether an upload has a lease here already, under another of this origin's addresses. Waiting for a second place
 // could last for ever.
-func (all *leases) hasPlace(id string) bool {
+func (all *leaseTable) hasPlace(id string) bool {
 	count := 0
 	for other := range all.open.Range {
 		if originapi.UploadOf(other.(string)) == originapi.UploadOf(id) {
@@ -86,7 +86,7 @@ func (all *leases) hasPlace(id string) bool {
 }
 
 // of returns the publish whose lease a request names.
-func (all *leases) of(r *http.Request) (*publish, error) {
+func (all *leaseTable) of(r *http.Request) (*publish, error) {
 	if held, open := all.open.Load(originapi.LeaseOf(r)); open {
 		return held.(*publish), nil
 	}
@@ -103,7 +103,7 @@ func (u *Uploads) Readied(digest piece.Name) bool {
 	return false
 }
 
-func (all *leases) haveRead(digest piece.Name) bool {
+func (all *leaseTable) haveRead(digest piece.Name) bool {
 	for _, held := range all.open.Range {
 		if held.(*publish).extent(digest) == originapi.Sound {
 			return true

@@ -50,13 +50,16 @@ func (u *Uploads) saveUnread() error {
 func (u *Uploads) keepReadingUnread() {
 	_ = errors.Join(u.saveUnread(), u.readUnread()) // the timer logs any failure
 	close(u.unreadFile.recalled)
-	u.config.Tasks.Every(chores.LookPeriod, "read an image that became safe without it", func() error { return errors.Join(u.readUnread(), u.saveUnread()) })
+	u.config.Tasks.Every(chores.LookPeriod, "read an image that became safe without it", func() error {
+		return errors.Join(u.readUnread(), u.saveUnread())
+	})
 }
 
 // recallUnread notes the images in the file, and those that were only bootable when this origin last heard of them.
 func (u *Uploads) recallUnread() {
 	f := &u.unreadFile
-	f.saved, _ = statefile.Read[map[string]store.Record](u.config.FS, filepath.Join(u.config.Dir, unreadName), unreadVersion) // without it, the scrub finds any damage
+	// Without the file, the scrub finds any damage.
+	f.saved, _ = statefile.Read[map[string]store.Record](u.config.FS, filepath.Join(u.config.Dir, unreadName), unreadVersion)
 	for name, record := range f.saved {
 		u.unread.Store(name, record)
 	}
@@ -117,12 +120,12 @@ func (u *Uploads) IsUnread(name string) bool {
 
 // ReadWhole fails with store.ErrIncomplete unless the device has a sound copy of each of an image's pieces.
 func (u *Uploads) ReadWhole(record store.Record) error {
-	if missing, err := u.config.Store.Missing(u.config.Tasks.Context(), record); err != nil || len(missing) > 0 { // which costs far less
+	if missing, err := u.config.Store.Missing(u.ctx, record); err != nil || len(missing) > 0 { // which costs far less
 		return cmp.Or(err, store.ErrIncomplete)
 	}
 	proof, err := u.config.Guests.NewProof(u.config.Store)
 	if err != nil {
 		return err
 	}
-	return u.config.Replica.Complete(u.config.Tasks.Context(), record, true, proof.Damaged)
+	return u.config.Replica.Complete(u.ctx, record, true, proof.Damaged)
 }

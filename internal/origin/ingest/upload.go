@@ -114,7 +114,8 @@ func (u *Uploads) Ready(r *http.Request, asked originapi.Ready) (none struct{}, 
 		return none, err
 	}
 	lease.Keep(record.Digest)
-	if _, unbound := u.config.Catalog.Image(record.Name); unbound != nil && lease.extent(record.Digest) == "" && !record.Commit && serve.CallerOf(r.Context()).Role != keys.Contributor {
+	isRelease := !record.Commit && serve.CallerOf(r.Context()).Role != keys.Contributor
+	if _, unbound := u.config.Catalog.Image(record.Name); unbound != nil && lease.extent(record.Digest) == "" && isRelease {
 		passed := u.planBeforeBinding(record)
 		defer func() { passed <- err == nil }()
 	}
@@ -151,8 +152,8 @@ func (u *Uploads) Ready(r *http.Request, asked originapi.Ready) (none struct{}, 
 func (u *Uploads) planBeforeBinding(record store.Record) (passed chan<- bool) {
 	verdict := make(chan bool, 1)
 	u.config.Tasks.Go(func() {
-		if u.chooseParent(u.config.Tasks.Context(), &record) == nil && <-verdict {
-			_, _ = u.config.Library.Plan(u.config.Tasks.Context(), record) // whoever needs it hears of any failure
+		if u.chooseParent(u.ctx, &record) == nil && <-verdict {
+			_, _ = u.config.Library.Plan(u.ctx, record) // whoever needs it hears of any failure
 		}
 	})
 	return verdict

@@ -52,7 +52,7 @@ func (u *Uploads) finishWarmings() {
 func (u *Uploads) finishWarming(record store.Record, asked *atomic.Bool) {
 	waits := func() bool { return len(u.config.Catalog.Due(record.Name, true)) > 0 }
 	var failed time.Time // zero if a command has asked since
-	for pause := warmSilence; retry.Sleep(u.config.Tasks.Context(), warmSilence) && waits(); {
+	for pause := warmSilence; retry.Sleep(u.ctx, warmSilence) && waits(); {
 		attended := asked.Swap(false)
 		if attended {
 			failed = time.Time{}
@@ -60,12 +60,14 @@ func (u *Uploads) finishWarming(record store.Record, asked *atomic.Bool) {
 		} else if !failed.IsZero() && (time.Since(failed) < pause || u.config.Catalog.Outdated(record.Name)) {
 			continue
 		}
-		warming, err := originclient.WarmAsOrigin(u.config.Tasks.Context(), record, func(originclient.Warming) bool { return waits() }, u.config.Roster.Warm, maps.Collect(u.config.Others))
+		warming, err := originclient.WarmAsOrigin(u.ctx, record, func(originclient.Warming) bool { return waits() },
+			u.config.Roster.Warm, maps.Collect(u.config.Others))
 		if err != nil || !waits() {
 			continue
 		}
 		if !warming.Succeeded() {
-			u.config.Log.Warn("a release's tags wait for hosts that have failed to warm it", "image", record.Name, "warm", warming.Warm, "failed", len(warming.Failed))
+			u.config.Log.Warn("a release's tags wait for hosts that have failed to warm it",
+				"image", record.Name, "warm", warming.Warm, "failed", len(warming.Failed))
 		} else if err := u.ReadWhole(record); err != nil { // The hosts may have pieces that the store has lost.
 			u.config.Log.Warn("a release's tags wait until its image is repaired", "image", record.Name, "err", err)
 		} else {

@@ -71,7 +71,7 @@ func (r *Replica) duties() (duties []duty) {
 }
 
 func (r *Replica) keepCensus() {
-	for r.takeCensus(); retry.Sleep(r.config.Tasks.Context(), min(chores.LookPeriod, r.census.longestPause)); {
+	for r.takeCensus(); retry.Sleep(r.ctx, min(chores.LookPeriod, r.census.longestPause)); {
 		r.takeCensus()
 	}
 }
@@ -87,7 +87,7 @@ func (r *Replica) takeCensus() {
 	for _, image := range duties {
 		last := c.last(image.Digest)
 		due := last.losses != losses || time.Now().After(last.due) || !last.whole() && last.bytes != bytes
-		if due && r.config.Tasks.Context().Err() == nil && !r.count(image.Record).whole() {
+		if due && r.ctx.Err() == nil && !r.count(image.Record).whole() {
 			incomplete = append(incomplete, image)
 		}
 	}
@@ -106,7 +106,7 @@ func (r *Replica) takeCensus() {
 func (r *Replica) mendAll(images []duty) {
 	var counting sync.WaitGroup
 	defer counting.Wait()
-	mending, done := context.WithCancel(r.config.Tasks.Context())
+	mending, done := context.WithCancel(r.ctx)
 	defer done()
 	counting.Go(func() {
 		for retry.Sleep(mending, chores.LookPeriod) {
@@ -118,7 +118,7 @@ func (r *Replica) mendAll(images []duty) {
 		}
 	})
 	for _, image := range images {
-		r.mend(r.config.Tasks.Context(), image, len(r.census.last(image.Digest).lacking))
+		r.mend(r.ctx, image, len(r.census.last(image.Digest).lacking))
 	}
 }
 
@@ -144,7 +144,7 @@ func (c *census) hasBegun() bool {
 func (r *Replica) count(image store.Record) count {
 	c := &r.census
 	now := count{losses: r.config.Store.Losses(), bytes: r.config.Store.Size(), due: time.Now().Add(censusPeriod)}
-	lacking, err := r.config.Store.Missing(r.config.Tasks.Context(), image) // a store that cannot be listed is reported by its health check
+	lacking, err := r.config.Store.Missing(r.ctx, image) // a store that cannot be listed is reported by its health check
 	now.lacking, now.failed = lacking, err != nil
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -199,7 +199,7 @@ func (r *Replica) StrandedProblem() error {
 func (r *Replica) findStranded(duties []duty) {
 	var hosts []string
 	duties = slices.DeleteFunc(duties, func(image duty) bool { return image.recorded || len(r.census.last(image.Digest).lacking) == 0 })
-	if len(duties) > 0 && r.config.Member.Status().Awake && r.config.Member.Confirm(r.config.Tasks.Context()) == nil { // or the log may only be behind
+	if len(duties) > 0 && r.config.Member.Status().Awake && r.config.Member.Confirm(r.ctx) == nil { // or the log may only be behind
 		nameless := r.config.Catalog.Nameless()
 		for _, image := range duties {
 			hosts = append(hosts, nameless[image.Digest]...)

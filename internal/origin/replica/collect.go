@@ -15,7 +15,7 @@ import (
 func (r *Replica) KeepRoom() error {
 	r.reserving.Lock()
 	defer r.reserving.Unlock()
-	return r.config.Store.Reserve(r.config.Tasks.Context())
+	return r.config.Store.Reserve(r.ctx)
 }
 
 // Completes fetches the image that a collection was refused for, and reports whether another origin has supplied it.

@@ -52,7 +52,7 @@ func (r *Replica) copyFromPeers() {
 			c.round()
 		case name := <-r.damaged:
 			c.repair(name)
-		case <-r.config.Tasks.Context().Done():
+		case <-r.ctx.Done():
 			return
 		}
 	}
@@ -68,7 +68,7 @@ func (c *copier) round() {
 	}
 	offered := map[string]bool{} // of the removed ones
 	for addr, peer := range c.config.Others {
-		stock, _ := peer.Stock(c.config.Tasks.Context()) // the origin's health tells of one that does not answer
+		stock, _ := peer.Stock(c.ctx) // the origin's health tells of one that does not answer
 		if c.config.Catalog.Farm().Excludes(stock.Farm) || c.config.Member.Estranged() != nil {
 			continue
 		}
@@ -102,7 +102,7 @@ func (c *copier) try(j job, run func() error) {
 	last, tried := c.done[j]
 	if !tried || last.err != nil && time.Since(last.at) >= copyPause {
 		err := run()
-		if err != nil && last.err == nil && c.config.Tasks.Context().Err() == nil {
+		if err != nil && last.err == nil && c.ctx.Err() == nil {
 			c.config.Log.Warn("cannot copy "+j.what, "peer", j.peer, "digest", j.digest, "err", err)
 		}
 		last = attempt{time.Now(), err}
@@ -131,14 +131,14 @@ func (c *copier) fetchSound(peer *originclient.Client, image store.Record) (err 
 	if err != nil {
 		return err
 	}
-	if err := c.Fetch(c.config.Tasks.Context(), peer, image); err != nil {
+	if err := c.Fetch(c.ctx, peer, image); err != nil {
 		return err
 	}
-	damaged, err := c.proof.DamagedOld(c.config.Tasks.Context(), image)
+	damaged, err := c.proof.DamagedOld(c.ctx, image)
 	if err != nil || len(damaged) == 0 {
 		return err
 	}
-	return c.Fetch(c.config.Tasks.Context(), peer, image)
+	return c.Fetch(c.ctx, peer, image)
 }
 
 func (c *copier) copyBoots(peer *originclient.Client, digest piece.Name) error {
@@ -149,7 +149,7 @@ func (c *copier) copyBoots(peer *originclient.Client, digest piece.Name) error {
 	want := func(theirs profile.Summary) bool {
 		return !slices.ContainsFunc(own, func(s profile.Summary) bool { return s.ID == theirs.ID && s.Pieces >= theirs.Pieces })
 	}
-	return peer.Boots(c.config.Tasks.Context(), digest, want, func(boot originapi.Boot) error { return c.addBoot(c.config.Tasks.Context(), boot) })
+	return peer.Boots(c.ctx, digest, want, func(boot originapi.Boot) error { return c.addBoot(c.ctx, boot) })
 }
 
 // repair fetches again the pieces that reads have found damaged, starting with first.
@@ -162,10 +162,10 @@ func (c *copier) repair(first piece.Name) {
 	for name := range set {
 		refs = append(refs, piece.Ref{Name: name})
 	}
-	_, err := c.config.Store.Lacks(c.config.Tasks.Context(), refs) // after a passing error, the store has them again
+	_, err := c.config.Store.Lacks(c.ctx, refs) // after a passing error, the store has them again
 	names := slices.Collect(maps.Keys(set))
 	for _, peer := range c.config.Others {
-		err = errors.Join(err, peer.CopyPieces(c.config.Tasks.Context(), c.config.Store, names))
+		err = errors.Join(err, peer.CopyPieces(c.ctx, c.config.Store, names))
 	}
 	c.config.Tasks.Sometimes(func() {
 		c.config.Log.Warn("the store is damaged: run `swarmboot verify`",

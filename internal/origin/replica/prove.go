@@ -62,7 +62,9 @@ func (r *Replica) proveDuties(ctx context.Context, proof *store.Proof) originapi
 
 // Complete asks the other origins for the pieces that list finds lacking in an image. It fails with store.ErrIncomplete if any still are.
 // Only what a recorded image lacked counts as damage.
-func (r *Replica) Complete(ctx context.Context, image store.Record, recorded bool, list func(context.Context, store.Record) ([]piece.Ref, error)) error {
+func (r *Replica) Complete(ctx context.Context, image store.Record, recorded bool,
+	list func(context.Context, store.Record) ([]piece.Ref, error),
+) error {
 	lacking, err := list(ctx, image)
 	if err == nil && len(lacking) > 0 {
 		r.mend(ctx, duty{image, recorded}, len(lacking))

@@ -56,6 +56,7 @@ type Config struct {
 // Replica is one origin's copy of the farm's images.
 type Replica struct {
 	config Config
+	ctx    context.Context // ends when the origin stops
 
 	census        census
 	scrubbed      scrubState
@@ -73,6 +74,7 @@ type Replica struct {
 func New(config Config) *Replica {
 	return &Replica{
 		config:   config,
+		ctx:      config.Tasks.Context(),
 		census:   census{longestPause: cmp.Or(config.ScrubPause, defaultScrubPause), begun: make(chan struct{}), counts: map[piece.Name]count{}},
 		damaged:  make(chan piece.Name, 1024),
 		fetching: semaphore.NewWeighted(1), proving: semaphore.NewWeighted(1), measuring: semaphore.NewWeighted(1),
@@ -98,7 +100,7 @@ func (r *Replica) Read(name piece.Name) ([]byte, error) {
 		return stored, nil
 	}
 	stored, err := r.config.Store.Read(name)
-	for vfs.OutOfDescriptors(err) && retry.Sleep(r.config.Tasks.Context(), descriptorPause) { // a host takes a refusal to mean that the piece is not here
+	for vfs.OutOfDescriptors(err) && retry.Sleep(r.ctx, descriptorPause) { // a host takes a refusal to mean that the piece is not here
 		stored, err = r.config.Store.Read(name)
 	}
 	if err != nil && !errors.Is(err, store.ErrNotFound) {

@@ -63,8 +63,8 @@ func (s *scrub) listDue() (err error) {
 
 func (s *scrub) round() (errs error) {
 	for _, job := range s.due {
-		lost, err := s.reader.Scrub(s.config.Tasks.Context(), job)
-		if s.config.Tasks.Context().Err() != nil {
+		lost, err := s.reader.Scrub(s.ctx, job)
+		if s.ctx.Err() != nil {
 			return errs
 		}
 		errs = errors.Join(errs, err)
