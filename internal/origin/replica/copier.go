@@ -27,6 +27,9 @@ type copier struct {
 	done, nextDone map[job]attempt
 	// proof begins with the round's first copy, so that it reads a piece once, and none that the round has written.
 	proof *store.Proof
+	// unmended has the pieces that no peer could supply since the last round. A peer with the same damage asks for the piece in
+	// its turn, which finds the damage here again, so asking anew at once would never end.
+	unmended map[piece.Name]bool
 }
 
 // A job is one thing to copy from one peer.
@@ -43,7 +46,7 @@ type attempt struct {
 }
 
 func (r *Replica) copyFromPeers() {
-	c := &copier{Replica: r}
+	c := &copier{Replica: r, unmended: map[piece.Name]bool{}}
 	tick := time.NewTicker(copyPeriod)
 	defer tick.Stop()
 	for {
@@ -60,6 +63,7 @@ func (r *Replica) copyFromPeers() {
 
 func (c *copier) round() {
 	c.nextDone = map[job]attempt{}
+	clear(c.unmended)
 	_, lacking := c.config.Catalog.Live()
 	_, lackingSpared := c.config.Catalog.Spared()
 	lacks := map[string]store.Record{}
@@ -163,12 +167,18 @@ func (c *copier) repair(first piece.Name) {
 		refs = append(refs, piece.Ref{Name: name})
 	}
 	_, err := c.config.Store.Lacks(c.ctx, refs) // after a passing error, the store has them again
-	names := slices.Collect(maps.Keys(set))
+	names := slices.DeleteFunc(slices.Collect(maps.Keys(set)), func(name piece.Name) bool { return c.unmended[name] })
+	if len(names) == 0 {
+		return
+	}
 	for _, peer := range c.config.Others {
 		err = errors.Join(err, peer.CopyPieces(c.ctx, c.config.Store, names))
 	}
+	left := slices.DeleteFunc(slices.Clone(names), c.config.Store.Has)
+	for _, name := range left {
+		c.unmended[name] = true
+	}
 	c.config.Tasks.Sometimes(func() {
-		c.config.Log.Warn("the store is damaged: run `swarmboot verify`",
-			"pieces", len(set), "not_mended", len(slices.DeleteFunc(names, c.config.Store.Has)), "err", err)
+		c.config.Log.Warn("the store is damaged: run `swarmboot verify`", "pieces", len(names), "not_mended", len(left), "err", err)
 	})
 }
