@@ -10,6 +10,7 @@ import (
 
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
+	"swarmboot/internal/platform/longlock"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/swarm/grid"
 )
@@ -30,7 +31,7 @@ var (
 // drainSwitch says whether the operator has drained the host. A drain takes effect before it is saved, so that it works on a failed disk.
 // An undo takes effect only once it is saved, so that a restart cannot drain a host that is back in service.
 type drainSwitch struct {
-	writing sync.Mutex // held through a write, which may hang
+	writing longlock.Mutex // held through a write, which may hang
 	on      atomic.Bool
 
 	mu      sync.Mutex    // guards the rest, and changes of on

@@ -4,19 +4,19 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/node/boot"
 	"swarmboot/internal/node/prefetch"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/longlock"
 	"swarmboot/internal/swarm/grid"
 )
 
 // orders are the latest that `warm --farm` has given this host.
 type orders struct {
-	mu   sync.Mutex
+	mu   longlock.Mutex
 	list []*order // the oldest first
 }
 

@@ -9,10 +9,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
+	"swarmboot/internal/platform/longlock"
 	"swarmboot/internal/platform/vfs"
 )
 
@@ -31,7 +31,7 @@ type folder struct {
 	dir  string
 	log  *slog.Logger
 
-	mu        sync.Mutex      // held for each change; guards the three fields below
+	mu        longlock.Mutex  // held for each change; guards the three fields below
 	owed      map[string]Role // by the file's name; a visit has no role
 	owesUse   bool            // the folder's time is older than the last use
 	owesDoubt bool

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/platform/longlock"
 	"swarmboot/internal/platform/statefile"
 )
 
@@ -21,7 +22,7 @@ const (
 // callers are the hosts that this origin has answered and the log may not know of, as while there is no majority.
 // Their file carries them over a restart.
 type callers struct {
-	saving sync.Mutex // taken before mu
+	saving longlock.Mutex // taken before mu
 
 	mu      sync.Mutex
 	hosts   map[string]catalog.Statement // by ID

@@ -5,12 +5,12 @@ package precedence
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
+	"swarmboot/internal/platform/longlock"
 	"swarmboot/internal/platform/pressure"
 	"swarmboot/internal/platform/retry"
 )
@@ -37,8 +37,8 @@ type Load interface {
 // Guests decides when other work waits for guests.
 type Guests struct {
 	load      Load
-	diskReads atomic.Int32 // for hosts, under way
-	yielding  sync.Mutex   // readers take turns to wait
+	diskReads atomic.Int32   // for hosts, under way
+	yielding  longlock.Mutex // readers take turns to wait
 }
 
 // New watches a piece server.

@@ -15,6 +15,7 @@ import (
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/chores"
+	"swarmboot/internal/platform/longlock"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -28,7 +29,7 @@ const (
 type census struct {
 	longestPause time.Duration // before a failed repair is tried again
 	begun        chan struct{} // closed once the images that were there at the start are counted
-	taking       sync.Mutex
+	taking       longlock.Mutex
 	stranded     atomic.Pointer[[]string]
 
 	mu     sync.Mutex

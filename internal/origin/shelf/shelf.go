@@ -18,6 +18,7 @@ import (
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/chores"
 	"swarmboot/internal/origin/raftlog"
+	"swarmboot/internal/platform/longlock"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs"
 )
@@ -56,14 +57,14 @@ type Config struct {
 type Shelf struct {
 	config Config
 
-	looking  sync.Mutex                  // held while the store is listed
-	burying  sync.Mutex                  // held while tombstones are written
+	looking  longlock.Mutex              // held while the store is listed
+	burying  longlock.Mutex              // held while tombstones are written
 	adopting *semaphore.Weighted         // held while the store's strays are proposed
 	buried   atomic.Pointer[removalMark] // when the tombstones last agreed with the catalogue; nil has them compared anew
 
-	lostRemovals      sync.Map    // the names that are removed in the logs which the member has set aside, or no longer has
-	hasLostTombstones atomic.Bool // some of those may still be in the store
-	doubting          sync.Mutex  // held while that or its file changes
+	lostRemovals      sync.Map       // the names that are removed in the logs which the member has set aside, or no longer has
+	hasLostTombstones atomic.Bool    // some of those may still be in the store
+	doubting          longlock.Mutex // held while that or its file changes
 	doubtIsSaved      bool
 }
 
