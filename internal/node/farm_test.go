@@ -21,6 +21,7 @@ import (
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/origin"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/network"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/test/loopback"
 	"swarmboot/test/must"
@@ -38,7 +39,7 @@ func wantError(t *testing.T, err error, words string) {
 
 var eventually = poll.Wait{Limit: 30 * time.Second, Every: 10 * time.Millisecond}.Until
 
-// testFarm is one origin on loopback, which holds the image "rc".
+// testFarm is one origin, which holds the image "rc".
 type testFarm struct {
 	*testing.T
 	keys        *keys.Ring
@@ -49,7 +50,6 @@ type testFarm struct {
 }
 
 func newFarm(t *testing.T) *testFarm {
-	t.Parallel()
 	f := &testFarm{T: t, keys: must.Get(keys.Generate()), store: t.TempDir(), addr: loopback.Own(), image: randomImage(1)}
 	f.record = f.publish("rc", "", f.image)
 	f.startOrigin()
@@ -69,8 +69,9 @@ func (f *testFarm) publish(name, parent string, image []byte) store.Record {
 	return must.Get(publish.Run(f.Context(), publish.Config{Stream: bytes.NewReader(image), Name: name, Parent: parent, Store: f.store}))
 }
 
-func (f *testFarm) startOrigin() {
-	listener := must.Get(net.Listen("tcp", f.addr))
+func (f *testFarm) startOrigin() { f.startOriginOn(must.Get(network.Listen("tcp", f.addr))) }
+
+func (f *testFarm) startOriginOn(listener net.Listener) {
 	f.origin = must.Get(origin.Start(origin.Config{Store: f.store, Listener: listener, Keys: f.keys, Log: f.log()}))
 	f.addr = f.origin.Addr()
 }

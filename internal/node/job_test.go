@@ -7,12 +7,10 @@ import (
 	"sync"
 	"syscall"
 	"testing"
-	"time"
 
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/process"
 	"swarmboot/test/must"
-	"swarmboot/test/poll"
 )
 
 // job is a process in whose name a test calls a node.
@@ -42,7 +40,9 @@ func newJob(t *testing.T) job {
 	id := process.Of(spawn())
 	end := sync.OnceFunc(func() {
 		must.Pass(t, syscall.Kill(id.PID, syscall.SIGKILL))
-		poll.Wait{Limit: time.Minute, Every: time.Millisecond}.Until(t, "the job is reaped", func() bool { return syscall.Kill(id.PID, 0) != nil })
+		for syscall.Kill(id.PID, 0) == nil { // until it is reaped, which takes real time
+			_ = syscall.Nanosleep(&syscall.Timespec{Nsec: 1e6}, nil)
+		}
 	})
 	t.Cleanup(end)
 	return job{ID: id, end: end}

@@ -13,6 +13,7 @@ import (
 	"swarmboot/internal/node/clients"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 )
 
@@ -51,39 +52,45 @@ func withSickFolder(t *testing.T) (*crashable, nodeapi.Disk) {
 }
 
 func TestAReaderThatCouldNotBeNotedLeavesItsDiskInDoubt(t *testing.T) {
-	c, disk := withSickFolder(t)
-	c.farm.expect(disk, c.farm.image)
-	if c.seal().Found() {
-		t.Fatal("a kill would now leave no sign of the reader")
-	}
-	began := time.Now()
-	c.restartOn(c.files.Kill(), nil)
-	c.wantDoubt(began)
-	c.restart()
-	c.wantDoubt(began)
-	if must.Get(c.Detach(t.Context(), nodeapi.Detach{VM: "vm", Force: true})); c.has("vm") {
-		t.Error("force did not delete the disk")
-	}
+	bubble.Test(t, func(t *testing.T) {
+		c, disk := withSickFolder(t)
+		c.farm.expect(disk, c.farm.image)
+		if c.seal().Found() {
+			t.Fatal("a kill would now leave no sign of the reader")
+		}
+		began := time.Now()
+		c.restartOn(c.files.Kill(), nil)
+		c.wantDoubt(began)
+		c.restart()
+		c.wantDoubt(began)
+		if must.Get(c.Detach(t.Context(), nodeapi.Detach{VM: "vm", Force: true})); c.has("vm") {
+			t.Error("force did not delete the disk")
+		}
+	})
 }
 
 func TestAMarkerThatIsMadeLaterLeavesNoDoubt(t *testing.T) {
-	c, disk := withSickFolder(t)
-	c.farm.expect(disk, c.farm.image)
-	c.files.SetHook(nil)
-	eventually(t, "the seal is back", c.seal().Found)
-	c.restartAfter(false, false)
-	must.Get(c.Detach(t.Context(), nodeapi.Detach{VM: "vm"}))
+	bubble.Test(t, func(t *testing.T) {
+		c, disk := withSickFolder(t)
+		c.farm.expect(disk, c.farm.image)
+		c.files.SetHook(nil)
+		eventually(t, "the seal is back", c.seal().Found)
+		c.restartAfter(false, false)
+		must.Get(c.Detach(t.Context(), nodeapi.Detach{VM: "vm"}))
+	})
 }
 
 func TestAReaderIsRefusedIfNoSignOfItCanBeLeft(t *testing.T) {
-	c, disk := withSickFolder(t)
-	seal := c.seal().Path
-	must.Do(errors.Join(os.Remove(seal), os.MkdirAll(filepath.Join(seal, "in the way"), 0o700)))
-	if reader, err := nbd.Dial(t.Context(), disk.URI); err == nil {
-		reader.Close()
-		t.Error("it was served")
-	}
-	must.Do(os.RemoveAll(seal))
+	bubble.Test(t, func(t *testing.T) {
+		c, disk := withSickFolder(t)
+		seal := c.seal().Path
+		must.Do(errors.Join(os.Remove(seal), os.MkdirAll(filepath.Join(seal, "in the way"), 0o700)))
+		if reader, err := nbd.Dial(t.Context(), disk.URI); err == nil {
+			reader.Close()
+			t.Error("it was served")
+		}
+		must.Do(os.RemoveAll(seal))
+	})
 }
 
 func TestOnlyEvidenceSparesARestartDoubt(t *testing.T) {
@@ -94,46 +101,52 @@ func TestOnlyEvidenceSparesARestartDoubt(t *testing.T) {
 		"a power loss":              {rebooted: true, newMemory: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			h, began := newFarm(t).newHost(), time.Now()
-			h.attachForAnHour()
-			if c.newMemory {
-				h.config.SharedMemory = t.TempDir()
-			}
-			h.restartAfter(c.rebooted, c.stopped)
-			if c.doubt {
-				h.wantDoubt(began)
-			} else {
-				must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm"}))
-			}
+			bubble.Test(t, func(t *testing.T) {
+				h, began := newFarm(t).newHost(), time.Now()
+				h.attachForAnHour()
+				if c.newMemory {
+					h.config.SharedMemory = t.TempDir()
+				}
+				h.restartAfter(c.rebooted, c.stopped)
+				if c.doubt {
+					h.wantDoubt(began)
+				} else {
+					must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm"}))
+				}
+			})
 		})
 	}
 }
 
 func TestASealSpeaksOnlyForTheLastRun(t *testing.T) {
-	h := newFarm(t).newHost()
-	first := h.config.SharedMemory
-	h.config.SharedMemory = t.TempDir()
-	h.restartAfter(false, false)
-	h.attachForAnHour()
-	began := time.Now()
-	h.config.SharedMemory = first
-	h.restartAfter(false, false)
-	h.wantDoubt(began)
+	bubble.Test(t, func(t *testing.T) {
+		h := newFarm(t).newHost()
+		first := h.config.SharedMemory
+		h.config.SharedMemory = t.TempDir()
+		h.restartAfter(false, false)
+		h.attachForAnHour()
+		began := time.Now()
+		h.config.SharedMemory = first
+		h.restartAfter(false, false)
+		h.wantDoubt(began)
+	})
 }
 
 func TestADiskInDoubtCanBeKeptOrGivenANewGuest(t *testing.T) {
-	f := newFarm(t)
-	h := f.newHost(func(c *Config) { c.SharedMemory = "" })
-	kept, written := h.attachForAnHour(), h.attach("written", "rc")
-	h.restartAfter(false, false)
-	_, err := h.commit("written", "next", f.store, leaveAlone)
-	wantError(t, err, "may be in use")
-	if expires := must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true})).Kept.Expires; expires.After(time.Now().Add(time.Hour)) {
-		t.Errorf("any reader has lost the disk, which expires only at %v", expires)
-	}
-	if h.resume("vm").Socket == kept.Socket {
-		t.Error("such a reader could reconnect to the resumed disk")
-	}
-	f.scribble(written)
-	must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "written"}))
+	bubble.Test(t, func(t *testing.T) {
+		f := newFarm(t)
+		h := f.newHost(func(c *Config) { c.SharedMemory = "" })
+		kept, written := h.attachForAnHour(), h.attach("written", "rc")
+		h.restartAfter(false, false)
+		_, err := h.commit("written", "next", f.store, leaveAlone)
+		wantError(t, err, "may be in use")
+		if expires := must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true})).Kept.Expires; expires.After(time.Now().Add(time.Hour)) {
+			t.Errorf("any reader has lost the disk, which expires only at %v", expires)
+		}
+		if h.resume("vm").Socket == kept.Socket {
+			t.Error("such a reader could reconnect to the resumed disk")
+		}
+		f.scribble(written)
+		must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "written"}))
+	})
 }

@@ -19,6 +19,7 @@ import (
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/slots"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 )
 
@@ -53,26 +54,28 @@ func TestADisksLifeFollowsTheModel(t *testing.T) {
 	for i := range 2 * *lifeSeeds {
 		seed, several := *lifeSeed+i/2, i%2 == 1
 		t.Run(fmt.Sprint("seed ", seed, " several ", several), func(t *testing.T) {
-			r := &trial{random: rand.New(rand.NewPCG(seed, 0)), several: several, possible: map[model]bool{{}: true}}
-			r.host = newFarm(t).newHost(func(c *Config) {
-				c.Parting, c.TTL, c.Log = time.Millisecond, time.Duration(seed%2)*90*time.Minute, slog.New(slog.DiscardHandler)
-			})
-			for actor := range actors {
-				r.ids[actor] = "none"
-				r.hire(actor)
-			}
-			defer r.dropClient()
-			for range 600 {
-				actor := r.random.IntN(actors)
-				switch kind := r.random.IntN(10); {
-				case kind < 3:
-					r.step(r.command(actor), r.command((actor+1+r.random.IntN(actors-1))%actors))
-				case kind < 5:
-					r.step(r.event(actor))
-				default:
-					r.step(r.command(actor))
+			bubble.Test(t, func(t *testing.T) {
+				r := &trial{random: rand.New(rand.NewPCG(seed, 0)), several: several, possible: map[model]bool{{}: true}}
+				r.host = newFarm(t).newHost(func(c *Config) {
+					c.Parting, c.TTL, c.Log = time.Millisecond, time.Duration(seed%2)*90*time.Minute, slog.New(slog.DiscardHandler)
+				})
+				for actor := range actors {
+					r.ids[actor] = "none"
+					r.hire(actor)
 				}
-			}
+				defer r.dropClient()
+				for range 600 {
+					actor := r.random.IntN(actors)
+					switch kind := r.random.IntN(10); {
+					case kind < 3:
+						r.step(r.command(actor), r.command((actor+1+r.random.IntN(actors-1))%actors))
+					case kind < 5:
+						r.step(r.event(actor))
+					default:
+						r.step(r.command(actor))
+					}
+				}
+			})
 		})
 	}
 }
@@ -233,7 +236,10 @@ func (r *trial) visit(disk nodeapi.NamedDisk, do func(*nbd.Client) error) {
 
 // look first lets the node catch up. It reads the disk from within, so as not to count as a client.
 func (r *trial) look() (disk nodeapi.Disk, seen view) {
-	must.Do(errors.Join(r.node.disks.CatchUp("vm"), r.node.disks.CatchUp("vm"))) // a disk that is kept again may then expire
+	for range 2 { // a disk that is kept again may then expire
+		time.Sleep(time.Microsecond) // which outlasts the shortest time to live
+		must.Do(r.node.disks.CatchUp("vm"))
+	}
 	vms := must.Get(r.node.disks.Disks(r.farm.Context()))
 	if len(vms) == 0 {
 		if left := r.node.entries("vms"); len(left) != 1 || left[0] != ".mark" {

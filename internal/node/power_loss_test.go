@@ -19,6 +19,7 @@ import (
 	"swarmboot/internal/platform/statefile"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 )
 
@@ -61,15 +62,17 @@ func (c *crashable) flush(disk nodeapi.Disk, held []byte, fill byte) []byte {
 
 // X7: the disk of a plain job answered flushes without syncing.
 func TestAPlainJobsFlushedWritesOutlastACrash(t *testing.T) {
-	f := newFarm(t)
-	c, j := f.newCrashable(), newJob(t)
-	disk := must.Get(c.node.disks.Attach(j.context(), nodeapi.Attach{VM: "vm", Image: "rc", UntilExit: true}))
-	want := f.image
-	for fill := range byte(10) {
-		want = c.flush(disk, want, fill)
-		c.restartOn(c.files.Crash(), nil) // the job lives on
-		f.expect(disk, want)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		f := newFarm(t)
+		c, j := f.newCrashable(), newJob(t)
+		disk := must.Get(c.node.disks.Attach(j.context(), nodeapi.Attach{VM: "vm", Image: "rc", UntilExit: true}))
+		want := f.image
+		for fill := range byte(10) {
+			want = c.flush(disk, want, fill)
+			c.restartOn(c.files.Crash(), nil) // the job lives on
+			f.expect(disk, want)
+		}
+	})
 }
 
 // upgradeUnderJob leaves a plain job's disk as 0.6.0 did, with a flushed write that is not on the device, and restarts the node on it.
@@ -104,79 +107,85 @@ type fileWithoutSyncs struct{ vfs.File }
 func (fileWithoutSyncs) Sync() error { return nil }
 
 func TestAPowerLossLeavesAnUnsyncedDiskWholeOrUnserved(t *testing.T) {
-	f := newFarm(t)
-	c, j := f.newCrashable(), newJob(t)
-	disk, want := c.upgradeUnderJob(j.context())
-	f.expect(disk, want)
-	want = c.flush(disk, want, 2)
+	bubble.Test(t, func(t *testing.T) {
+		f := newFarm(t)
+		c, j := f.newCrashable(), newJob(t)
+		disk, want := c.upgradeUnderJob(j.context())
+		f.expect(disk, want)
+		want = c.flush(disk, want, 2)
 
-	var mu sync.Mutex
-	var during, after []*crashfs.FS
-	files := c.files
-	files.SetHook(func(op crashfs.Op) error {
-		mu.Lock()
-		defer mu.Unlock()
-		if op.Changes() && strings.Contains(op.Path, "/vms/vm") {
-			during = append(during, files.Crash(), files.Crash())
+		var mu sync.Mutex
+		var during, after []*crashfs.FS
+		files := c.files
+		files.SetHook(func(op crashfs.Op) error {
+			mu.Lock()
+			defer mu.Unlock()
+			if op.Changes() && strings.Contains(op.Path, "/vms/vm") {
+				during = append(during, files.Crash(), files.Crash())
+			}
+			return nil
+		})
+		must.Get(c.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true}))
+		files.SetHook(nil)
+		for range 5 {
+			after = append(after, files.Crash())
 		}
-		return nil
+
+		outcomes := map[string]int{}
+		for i, wreck := range slices.Concat(during, after) {
+			c.restartOn(wreck, new([]string{"an earlier boot", ""}[i%2])) // the second leaves in doubt whether the job lives
+			must.Do(c.node.disks.CatchUp("vm"))
+			switch disk := must.Get(c.Disk(t.Context(), "vm")); {
+			case disk != nil && disk.URI != "":
+				f.expect(*disk, want)
+				outcomes["whole"]++
+			case i >= len(during):
+				t.Fatalf("after the keep was confirmed, the disk is %+v", disk)
+			case disk == nil:
+				outcomes["deleted"]++
+			default:
+				_, keepErr := c.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true})
+				wantError(t, keepErr, "never synced")
+				outcomes["refused"]++
+			}
+		}
+		if len(outcomes) != 3 {
+			t.Errorf("the outcomes were only %v", outcomes)
+		}
 	})
-	must.Get(c.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true}))
-	files.SetHook(nil)
-	for range 5 {
-		after = append(after, files.Crash())
-	}
-
-	outcomes := map[string]int{}
-	for i, wreck := range slices.Concat(during, after) {
-		c.restartOn(wreck, new([]string{"an earlier boot", ""}[i%2])) // the second leaves in doubt whether the job lives
-		must.Do(c.node.disks.CatchUp("vm"))
-		switch disk := must.Get(c.Disk(t.Context(), "vm")); {
-		case disk != nil && disk.URI != "":
-			f.expect(*disk, want)
-			outcomes["whole"]++
-		case i >= len(during):
-			t.Fatalf("after the keep was confirmed, the disk is %+v", disk)
-		case disk == nil:
-			outcomes["deleted"]++
-		default:
-			_, keepErr := c.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true})
-			wantError(t, keepErr, "never synced")
-			outcomes["refused"]++
-		}
-	}
-	if len(outcomes) != 3 {
-		t.Errorf("the outcomes were only %v", outcomes)
-	}
 }
 
 func TestAnUnsyncedDiskIsRefusedOnceItsFileSystemWasLostUnderIt(t *testing.T) {
-	f := newFarm(t)
-	c, j := f.newCrashable(), newJob(t)
-	c.upgradeUnderJob(j.context())
-	files := c.files.Kill()
-	for range 10 {
-		c.restartOn(files.Crash(), nil) // the host and the job live on
-		if disk := must.Get(c.Disk(t.Context(), "vm")); disk.URI != "" {
-			t.Fatalf("the disk is served: %+v", disk)
+	bubble.Test(t, func(t *testing.T) {
+		f := newFarm(t)
+		c, j := f.newCrashable(), newJob(t)
+		c.upgradeUnderJob(j.context())
+		files := c.files.Kill()
+		for range 10 {
+			c.restartOn(files.Crash(), nil) // the host and the job live on
+			if disk := must.Get(c.Disk(t.Context(), "vm")); disk.URI != "" {
+				t.Fatalf("the disk is served: %+v", disk)
+			}
 		}
-	}
+	})
 }
 
 func TestADiskThatCannotBeSyncedIsNotKept(t *testing.T) {
-	f := newFarm(t)
-	c, j := f.newCrashable(), newJob(t)
-	c.upgradeUnderJob(j.context())
-	var failures atomic.Int32 // the first may be an old one, so the log is written and synced again
-	c.files.SetHook(func(op crashfs.Op) error {
-		if op.Kind == crashfs.Sync && strings.HasSuffix(op.Path, ".log") && failures.Add(1) <= 2 {
-			return syscall.EIO // the kernel may have dropped the pages, so a later sync would lie
+	bubble.Test(t, func(t *testing.T) {
+		f := newFarm(t)
+		c, j := f.newCrashable(), newJob(t)
+		c.upgradeUnderJob(j.context())
+		var failures atomic.Int32 // the first may be an old one, so the log is written and synced again
+		c.files.SetHook(func(op crashfs.Op) error {
+			if op.Kind == crashfs.Sync && strings.HasSuffix(op.Path, ".log") && failures.Add(1) <= 2 {
+				return syscall.EIO // the kernel may have dropped the pages, so a later sync would lie
+			}
+			return nil
+		})
+		for range 2 {
+			_, err := c.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true})
+			wantError(t, err, "could not be synced")
 		}
-		return nil
+		must.Get(c.node.disks.Detach(j.context(), nodeapi.Detach{VM: "vm", Outcome: nodeapi.JobPassed}))
 	})
-	for range 2 {
-		_, err := c.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true})
-		wantError(t, err, "could not be synced")
-	}
-	must.Get(c.node.disks.Detach(j.context(), nodeapi.Detach{VM: "vm", Outcome: nodeapi.JobPassed}))
 }

@@ -10,6 +10,7 @@ import (
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/internal/swarm/grid"
+	"swarmboot/test/bubble"
 )
 
 func savedPeers(disk vfs.FS, path string) int {
@@ -18,10 +19,12 @@ func savedPeers(disk vfs.FS, path string) int {
 }
 
 func TestARunningHostSavesItsRoster(t *testing.T) {
-	f := newFarm(t)
-	f.newHost()
-	h := f.newHost()
-	eventually(t, "it saves the roster", func() bool { return savedPeers(vfs.OS, h.node.path("roster.json")) == 2 })
+	bubble.Test(t, func(t *testing.T) {
+		f := newFarm(t)
+		f.newHost()
+		h := f.newHost()
+		eventually(t, "it saves the roster", func() bool { return savedPeers(vfs.OS, h.node.path("roster.json")) == 2 })
+	})
 }
 
 // The clock stands still, so no save comes from a hint's usual delay.

@@ -8,6 +8,7 @@ import (
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 )
 
@@ -40,7 +41,7 @@ func (s *site) take(from *store.Store, record store.Record, wanted func(first in
 }
 
 func TestAnAdoptedImageWithADateInTheFuturePushesOutNoRelease(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		s := r.origins[0]
 		r.publish("newest", numbered(1))
@@ -56,7 +57,7 @@ func TestAnAdoptedImageWithADateInTheFuturePushesOutNoRelease(t *testing.T) {
 }
 
 func TestOriginsWithDifferentPartsOfADeadUploadCompleteEachOther(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		from, record := r.aside("early", randomImage(1, 4<<20))
 		for i, s := range r.origins {

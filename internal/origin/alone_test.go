@@ -8,12 +8,13 @@ import (
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/fleet"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 	"swarmboot/test/slow"
 )
 
 func TestAnOriginOnASnapshotFromItsLoneDaysWaitsForCallsAndThenOwnsUp(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		slow.Test(t)
 		r, ctx := newRig(t, 1), t.Context()
 		first := r.origins[0]

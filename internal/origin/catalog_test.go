@@ -18,12 +18,13 @@ import (
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/statefile"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 	"swarmboot/test/slow"
 )
 
 func TestAttachNeedsNoWriteAtAnOrigin(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		known, record := r.joined(0), r.publish("rc", tinyImage)
 		must.Pass(t, r.tagLatest("rc", 0))
@@ -45,7 +46,7 @@ func TestAttachNeedsNoWriteAtAnOrigin(t *testing.T) {
 }
 
 func TestAnIdleOriginDoesNoWorkForRemovedNames(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		slow.Test(t)
 		r := planFarm(t, 2, 0)
 		first, second := r.origins[0], r.origins[1]
@@ -73,7 +74,7 @@ func TestAnIdleOriginDoesNoWorkForRemovedNames(t *testing.T) {
 }
 
 func TestCopiesOfAWholeDiskBecomeTwoHosts(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		record := r.publish("rc", tinyImage)
 		disk := crashfs.New(1)
@@ -100,7 +101,7 @@ func TestCopiesOfAWholeDiskBecomeTwoHosts(t *testing.T) {
 }
 
 func TestAForgottenHostThatReturnsLosesWhatWasFreed(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		record, operator, disk := r.publish("rc", tinyImage), r.client(keys.Publisher), crashfs.New(1)
 		h := r.hostOn(disk, 0)
@@ -122,7 +123,7 @@ func TestAForgottenHostThatReturnsLosesWhatWasFreed(t *testing.T) {
 }
 
 func TestAnUpgradedHostLeavesNoIDBehind(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r, disk := newRig(t, 2), crashfs.New(1)
 		record := r.publish("rc", tinyImage)
 		const former = "AAAAAAAAAAAAAAAA"
@@ -139,7 +140,7 @@ func TestAnUpgradedHostLeavesNoIDBehind(t *testing.T) {
 }
 
 func TestAHostThatIsForgottenAsSoonAsItLeavesStaysForgotten(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		r.publish("rc", tinyImage)
 		h, late := r.joined(0), r.origins[1]

@@ -17,6 +17,7 @@ import (
 	"swarmboot/internal/origin/replica"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/upload"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 )
 
@@ -31,7 +32,7 @@ func (r *rig) awaitCheck() {
 
 // The check owes an upload that was under way when it began, and none that began later. Otherwise steady uploads would fail it for ever.
 func TestTheCheckOwesOnlyTheUploadsFromBeforeIt(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		for _, earlier := range []bool{false, true} {
 			r := newRig(t, 2)
 			r.publish("rc", tinyImage)
@@ -83,40 +84,42 @@ func (r *rig) spoil(image []byte) {
 }
 
 func TestATornBackupIsNotCountedAsHeld(t *testing.T) {
-	t.Parallel()
-	r := rigOnRealDisks(t, 2)
-	r.publish("rc", randomImage(1, 1<<20))
-	torn, other := r.origins[0], r.origins[1]
-	other.stop()
-	torn.stop()
-	torn.empty("packs/*")
-	torn.start()
-	if all := must.Get(r.client(keys.Publisher, torn).List(t.Context())); len(all.Images) != 1 || len(all.Images[0].Origins) > 0 {
-		t.Errorf("it lists %+v", all.Images)
-	}
-	other.start()
-	if r.awaitCheck(); !torn.has("rc") {
-		t.Error("the check passed before the repair")
-	}
+	bubble.Test(t, func(t *testing.T) {
+		r := rigOnRealDisks(t, 2)
+		r.publish("rc", randomImage(1, 1<<20))
+		torn, other := r.origins[0], r.origins[1]
+		other.stop()
+		torn.stop()
+		torn.empty("packs/*")
+		torn.start()
+		if all := must.Get(r.client(keys.Publisher, torn).List(t.Context())); len(all.Images) != 1 || len(all.Images[0].Origins) > 0 {
+			t.Errorf("it lists %+v", all.Images)
+		}
+		other.start()
+		if r.awaitCheck(); !torn.has("rc") {
+			t.Error("the check passed before the repair")
+		}
+	})
 }
 
 func TestTheCheckReadsEveryOrigin(t *testing.T) {
-	t.Parallel()
-	r := rigOnRealDisks(t, 2)
-	r.publish("rc", randomImage(1, 1<<20))
-	r.awaitCheck()
-	r.origins[0].rot()
-	var read int64
-	_, err := r.client(keys.Node).Check(t.Context(), func(bytes, _ int64) { read = bytes })
-	if must.Pass(t, err); !r.origins[0].has("rc") || read < 2<<20 {
-		t.Errorf("it passed a rotten store, after %d bytes", read)
-	}
-	r.spoil(randomImage(1, 1<<20))
-	wantRetry(t, r.check())
+	bubble.Test(t, func(t *testing.T) {
+		r := rigOnRealDisks(t, 2)
+		r.publish("rc", randomImage(1, 1<<20))
+		r.awaitCheck()
+		r.origins[0].rot()
+		var read int64
+		_, err := r.client(keys.Node).Check(t.Context(), func(bytes, _ int64) { read = bytes })
+		if must.Pass(t, err); !r.origins[0].has("rc") || read < 2<<20 {
+			t.Errorf("it passed a rotten store, after %d bytes", read)
+		}
+		r.spoil(randomImage(1, 1<<20))
+		wantRetry(t, r.check())
+	})
 }
 
 func TestOneOriginUnderTwoAddressesCountsOnce(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		r.publish("rc", tinyImage)
 		r.awaitCheck()
@@ -134,97 +137,102 @@ func TestOneOriginUnderTwoAddressesCountsOnce(t *testing.T) {
 }
 
 func TestTheCheckPutsTheCatalogueOnADiskThatWasEmptied(t *testing.T) {
-	t.Parallel()
-	r := rigOnRealDisks(t, 2)
-	operator, emptied := r.client(keys.Publisher), r.origins[0]
-	r.publish("old", tinyImage)
-	r.publish("rc", randomImage(1, 4096))
-	must.Get(operator.Tag(t.Context(), catalog.Tagging{Tag: "latest", Image: catalog.Ref{Name: "rc"}}, 0))
-	must.Get(operator.Remove(t.Context(), []string{"old"}))
-	emptied.empty("*.json")
-	emptied.empty("removed/*")
-	r.awaitCheck()
-	if image, err := emptied.folder().LookUp("latest"); err != nil || image.Name != "rc" {
-		t.Errorf("the disk has %+v: %v", image, err)
-	}
-	if !catalog.Marked(emptied.disk, emptied.dir) {
-		t.Error("the folder is not marked as the farm's")
-	}
-	_, err := emptied.store.Image("old")
-	wantError(t, err, store.ErrRemoved)
+	bubble.Test(t, func(t *testing.T) {
+		r := rigOnRealDisks(t, 2)
+		operator, emptied := r.client(keys.Publisher), r.origins[0]
+		r.publish("old", tinyImage)
+		r.publish("rc", randomImage(1, 4096))
+		must.Get(operator.Tag(t.Context(), catalog.Tagging{Tag: "latest", Image: catalog.Ref{Name: "rc"}}, 0))
+		must.Get(operator.Remove(t.Context(), []string{"old"}))
+		emptied.empty("*.json")
+		emptied.empty("removed/*")
+		r.awaitCheck()
+		if image, err := emptied.folder().LookUp("latest"); err != nil || image.Name != "rc" {
+			t.Errorf("the disk has %+v: %v", image, err)
+		}
+		if !catalog.Marked(emptied.disk, emptied.dir) {
+			t.Error("the folder is not marked as the farm's")
+		}
+		_, err := emptied.store.Image("old")
+		wantError(t, err, store.ErrRemoved)
+	})
 }
 
 func TestAnImageInUseIsCopiedAlthoughItHasNoRecord(t *testing.T) {
-	t.Parallel()
-	r := rigOnRealDisks(t, 2)
-	record, h := r.publish("rc", randomImage(1, 1<<20)), r.joined(0)
-	must.Pass(t, h.attach(t.Context(), "rc"))
-	for _, s := range r.origins {
-		s.heard("rc")
-	}
-	must.Get(r.client(keys.Publisher).Remove(t.Context(), []string{"rc"}))
-	for _, s := range r.origins {
-		s.stop()
-		s.empty("images/*")
-	}
-	r.origins[0].empty("packs/*")
-	r.origins[0].start()
-	r.origins[1].start()
-	if r.awaitCheck(); !r.origins[0].hasData(record) {
-		t.Error("the check passed with one copy")
-	}
+	bubble.Test(t, func(t *testing.T) {
+		r := rigOnRealDisks(t, 2)
+		record, h := r.publish("rc", randomImage(1, 1<<20)), r.joined(0)
+		must.Pass(t, h.attach(t.Context(), "rc"))
+		for _, s := range r.origins {
+			s.heard("rc")
+		}
+		must.Get(r.client(keys.Publisher).Remove(t.Context(), []string{"rc"}))
+		for _, s := range r.origins {
+			s.stop()
+			s.empty("images/*")
+		}
+		r.origins[0].empty("packs/*")
+		r.origins[0].start()
+		r.origins[1].start()
+		if r.awaitCheck(); !r.origins[0].hasData(record) {
+			t.Error("the check passed with one copy")
+		}
+	})
 }
 
 func TestACommitRestsOnNoUnreadPiece(t *testing.T) {
-	t.Parallel()
-	r := rigOnRealDisks(t, 2)
-	image := randomImage(1, 1<<20)
-	parent := r.publish("rc", image)
-	commit := func(ctx context.Context, name string) error {
-		u := must.Get(upload.Start(ctx, r.client(keys.Publisher), upload.Options{}))
-		defer u.Close()
-		_, err := u.Finish(ctx, store.Record{Name: name, Digest: parent.Digest, Size: parent.Size, Commit: true})
-		return err
-	}
-	r.origins[1].rot()
-	if must.Pass(t, commit(t.Context(), "first")); !r.origins[1].has("first") {
-		t.Error("the commit rests on a damaged piece")
-	}
-	r.spoil(image)
-	wantRetry(t, commit(t.Context(), "second"))
+	bubble.Test(t, func(t *testing.T) {
+		r := rigOnRealDisks(t, 2)
+		image := randomImage(1, 1<<20)
+		parent := r.publish("rc", image)
+		commit := func(ctx context.Context, name string) error {
+			u := must.Get(upload.Start(ctx, r.client(keys.Publisher), upload.Options{}))
+			defer u.Close()
+			_, err := u.Finish(ctx, store.Record{Name: name, Digest: parent.Digest, Size: parent.Size, Commit: true})
+			return err
+		}
+		r.origins[1].rot()
+		if must.Pass(t, commit(t.Context(), "first")); !r.origins[1].has("first") {
+			t.Error("the commit rests on a damaged piece")
+		}
+		r.spoil(image)
+		wantRetry(t, commit(t.Context(), "second"))
+	})
 }
 
 func TestATagGoesOnlyToAnImageThatSomeOriginHasWhole(t *testing.T) {
-	t.Parallel()
-	r := rigOnRealDisks(t, 1)
-	image, torn := randomImage(1, 1<<20), r.origins[0]
-	r.publish("rc", image)
-	torn.stop()
-	torn.empty("packs/*")
-	torn.start()
-	rollback := catalog.Tagging{Tag: "latest", Image: catalog.Ref{Name: "rc"}}
-	if _, err := r.client(keys.Publisher).Tag(t.Context(), rollback, 0); !errors.Is(err, store.ErrIncomplete) {
-		t.Errorf("tagging an image with no pieces gave %v", err)
-	}
-	r.publish("rc", image)
-	must.Get(r.client(keys.Publisher).Tag(t.Context(), rollback, 0))
+	bubble.Test(t, func(t *testing.T) {
+		r := rigOnRealDisks(t, 1)
+		image, torn := randomImage(1, 1<<20), r.origins[0]
+		r.publish("rc", image)
+		torn.stop()
+		torn.empty("packs/*")
+		torn.start()
+		rollback := catalog.Tagging{Tag: "latest", Image: catalog.Ref{Name: "rc"}}
+		if _, err := r.client(keys.Publisher).Tag(t.Context(), rollback, 0); !errors.Is(err, store.ErrIncomplete) {
+			t.Errorf("tagging an image with no pieces gave %v", err)
+		}
+		r.publish("rc", image)
+		must.Get(r.client(keys.Publisher).Tag(t.Context(), rollback, 0))
+	})
 }
 
 func TestALossIsCountedWhileAnotherImageIsMended(t *testing.T) {
-	t.Parallel()
-	r := rigOnRealDisks(t, 1)
-	s, slow := r.origins[0], r.publish("slow", randomImage(1, 1<<20))
-	ofSlow, lost := s.packs(), r.publish("lost", randomImage(2, 1<<20))
-	config := s.replicaConfig(0)
-	config.Others = func(func(string, *originclient.Client) bool) { <-s.Done() } // no mending ends
-	stuck := replica.New(config)
-	stuck.Start()
-	<-stuck.Counted()
-	for _, pack := range ofSlow {
-		must.Pass(t, os.Remove(pack))
-	}
-	eventually(t, "the first loss is counted", func() bool { return !stuck.Whole(slow.Digest) })
-	time.Sleep(100 * time.Millisecond) // for that census to end its counting; if it is later, the test only proves less
-	s.empty("packs/*")
-	eventually(t, "the second loss is counted", func() bool { return !stuck.Whole(lost.Digest) })
+	bubble.Test(t, func(t *testing.T) {
+		r := rigOnRealDisks(t, 1)
+		s, slow := r.origins[0], r.publish("slow", randomImage(1, 1<<20))
+		ofSlow, lost := s.packs(), r.publish("lost", randomImage(2, 1<<20))
+		config := s.replicaConfig(0)
+		config.Others = func(func(string, *originclient.Client) bool) { <-s.Done() } // no mending ends
+		stuck := replica.New(config)
+		stuck.Start()
+		<-stuck.Counted()
+		for _, pack := range ofSlow {
+			must.Pass(t, os.Remove(pack))
+		}
+		eventually(t, "the first loss is counted", func() bool { return !stuck.Whole(slow.Digest) })
+		time.Sleep(100 * time.Millisecond) // for that census to end its counting; if it is later, the test only proves less
+		s.empty("packs/*")
+		eventually(t, "the second loss is counted", func() bool { return !stuck.Whole(lost.Digest) })
+	})
 }

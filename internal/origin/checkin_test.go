@@ -9,14 +9,15 @@ import (
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/origin/serve"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/network"
 	"swarmboot/internal/swarm/grid"
-	"swarmboot/test/memnet"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 	"swarmboot/test/slow"
 )
 
 func TestHostsJoinLeaveAndReturn(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		var hosts []*host
 		for i := range 50 {
@@ -33,7 +34,7 @@ func TestHostsJoinLeaveAndReturn(t *testing.T) {
 }
 
 func TestHostsWaitForOriginsAndOutliveThem(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		r.origins[0].stop()
 		first, second := r.host(0), r.host(1)
@@ -49,7 +50,7 @@ func TestHostsWaitForOriginsAndOutliveThem(t *testing.T) {
 }
 
 func TestHostIsUpIfAnyOriginSaysSo(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		watcher, cutOff := r.host(0), r.host(1)
 		eventually(t, "both origins list both hosts", func() bool { return len(r.origins[0].Hosts())+len(r.origins[1].Hosts()) == 4 })
@@ -64,11 +65,11 @@ func TestHostIsUpIfAnyOriginSaysSo(t *testing.T) {
 }
 
 func TestSilenceIsNoticedOnBothSides(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		slow.Test(t)
 		r := newRig(t, 1)
 		h := r.joined(0)
-		r.origins[0].gate.paused.Store(true)
+		r.origins[0].gate.pause()
 		eventually(t, "the silent host is marked down", func() bool { return r.origins[0].Hosts()[0].Down })
 		r.origins[0].gate.resume()
 		r.host(1)
@@ -78,7 +79,7 @@ func TestSilenceIsNoticedOnBothSides(t *testing.T) {
 }
 
 func TestReportsAndImagesTravel(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		h := r.joined(0)
 		record := r.origins[0].publishLocally("rc", randomImage(1, 1<<20))
@@ -95,7 +96,7 @@ func TestReportsAndImagesTravel(t *testing.T) {
 }
 
 func TestAHostCannotSendTheFarmALongText(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		h := r.joined(0)
 		h.with(func() { h.stock = grid.Stock(strings.Repeat("x", serve.MaxLabel+1)) })
@@ -110,7 +111,7 @@ func TestAHostCannotSendTheFarmALongText(t *testing.T) {
 }
 
 func TestBadRequestsAreRefusedWithTheCause(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		for _, c := range []struct {
 			as                        keys.Role
@@ -154,7 +155,7 @@ func (s *site) rawPost(as keys.Role, version, path, body string) string {
 	t := s.rig.t
 	config, err := s.rig.ring.Client(as, keys.Origin)
 	must.Pass(t, err)
-	transport := &http.Transport{DialContext: memnet.Dial, TLSClientConfig: config, ForceAttemptHTTP2: true}
+	transport := &http.Transport{DialContext: network.Dial, TLSClientConfig: config, ForceAttemptHTTP2: true}
 	defer transport.CloseIdleConnections()
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+s.addr+path, strings.NewReader(body))
 	must.Pass(t, err)

@@ -19,50 +19,54 @@ import (
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 )
 
 func TestNoNameGoesWhileTheNewestImageIsDamaged(t *testing.T) {
-	t.Parallel()
-	r := rigOnRealDisks(t, 1)
-	s := r.origins[0]
-	r.publish("rc1", randomImage(1, 64<<10))
-	newest := r.publish("rc2", randomImage(2, 64<<10))
-	r.spoil(randomImage(2, 64<<10))
-	must.Get(s.store.Damaged(t.Context(), newest)) // as a scrub would
-	if _, err := r.client(keys.Publisher).Collect(t.Context(), originclient.Retention{KeepLast: 1}); err == nil || !s.has("rc1") {
-		t.Errorf("gc gave %v, and rc1 is there: %v", err, s.has("rc1"))
-	}
+	bubble.Test(t, func(t *testing.T) {
+		r := rigOnRealDisks(t, 1)
+		s := r.origins[0]
+		r.publish("rc1", randomImage(1, 64<<10))
+		newest := r.publish("rc2", randomImage(2, 64<<10))
+		r.spoil(randomImage(2, 64<<10))
+		must.Get(s.store.Damaged(t.Context(), newest)) // as a scrub would
+		if _, err := r.client(keys.Publisher).Collect(t.Context(), originclient.Retention{KeepLast: 1}); err == nil || !s.has("rc1") {
+			t.Errorf("gc gave %v, and rc1 is there: %v", err, s.has("rc1"))
+		}
+	})
 }
 
 func TestGCKeepsALiveNameThatHasNoRecord(t *testing.T) {
-	t.Parallel()
-	r, image := rigOnRealDisks(t, 1), randomImage(1, 1<<20)
-	s := r.origins[0]
-	r.publish("rc1", image)
-	next := r.publish("rc2", nextRelease(image))
-	must.Get(r.client(keys.Publisher).Remove(t.Context(), []string{"rc1"}))
-	s.awaitHosts(t.Context()) // so that gc comes before the record is written again
-	must.Pass(t, os.Remove(filepath.Join(s.dir, "images", "rc2.json")))
-	if r.collect(originclient.Retention{}); !s.hasData(next) {
-		t.Error("gc freed it")
-	}
+	bubble.Test(t, func(t *testing.T) {
+		r, image := rigOnRealDisks(t, 1), randomImage(1, 1<<20)
+		s := r.origins[0]
+		r.publish("rc1", image)
+		next := r.publish("rc2", nextRelease(image))
+		must.Get(r.client(keys.Publisher).Remove(t.Context(), []string{"rc1"}))
+		s.awaitHosts(t.Context()) // so that gc comes before the record is written again
+		must.Pass(t, os.Remove(filepath.Join(s.dir, "images", "rc2.json")))
+		if r.collect(originclient.Retention{}); !s.hasData(next) {
+			t.Error("gc freed it")
+		}
+	})
 }
 
 func TestAStoresGroupCanReadItsCatalogue(t *testing.T) {
-	t.Parallel()
-	r := rigOnRealDisks(t, 1)
-	r.publish("rc", tinyImage)
-	r.collect(originclient.Retention{}) // by then the folder is marked
-	for _, file := range []string{"catalog.json", "log.json", "state.json"} {
-		if mode := must.Get(os.Stat(filepath.Join(r.origins[0].dir, file))).Mode(); mode&0o004 == 0 {
-			t.Errorf("with the mode %v, only the origin's own group can read %s", mode, file)
+	bubble.Test(t, func(t *testing.T) {
+		r := rigOnRealDisks(t, 1)
+		r.publish("rc", tinyImage)
+		r.collect(originclient.Retention{}) // by then the folder is marked
+		for _, file := range []string{"catalog.json", "log.json", "state.json"} {
+			if mode := must.Get(os.Stat(filepath.Join(r.origins[0].dir, file))).Mode(); mode&0o004 == 0 {
+				t.Errorf("with the mode %v, only the origin's own group can read %s", mode, file)
+			}
 		}
-	}
+	})
 }
 
 func TestACopyWaitsForGC(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r, dir := newRig(t, 1), t.TempDir()
 		record, st := r.publish("rc", tinyImage), must.Get(store.Open(vfs.OS, dir))
 		defer st.Close()
@@ -79,7 +83,7 @@ func TestACopyWaitsForGC(t *testing.T) {
 }
 
 func TestGCKeepsANameThatWasBoundWhileItWaited(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		s, record := r.origins[0], r.publish("old", randomImage(1, 1<<20))
 		must.Pass(t, r.remove("old"))
@@ -102,7 +106,7 @@ func TestGCKeepsANameThatWasBoundWhileItWaited(t *testing.T) {
 }
 
 func TestGCBesideAnUnreadablePackFetchesAnImageThatIsYetToBeCopied(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		r.publish("old", tinyImage)
 		s := r.origins[1]

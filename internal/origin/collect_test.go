@@ -7,8 +7,10 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
@@ -17,6 +19,7 @@ import (
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 	"swarmboot/test/slow"
 )
@@ -38,7 +41,7 @@ func (r *rig) wantData(record store.Record, want bool) {
 }
 
 func TestKeepLast(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		other := r.publish("other", randomImage(9, 1<<20))
 		var rc []store.Record
@@ -75,7 +78,7 @@ func TestKeepLast(t *testing.T) {
 
 // The host dies before its first report, and only one origin ever heard of the VM.
 func TestASilentHostKeepsItsImagesUntilForgotten(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		slow.Test(t)
 		r := newRig(t, 2)
 		ctx := t.Context()
@@ -117,29 +120,30 @@ func TestADamagedLogIsRepairedFromAPeerAndFreesNothing(t *testing.T) {
 	t.Parallel()
 	for _, file := range []string{"log.json", "state.json", "catalog.json"} {
 		t.Run(file, func(t *testing.T) {
-			t.Parallel()
-			r := newRig(t, 2)
-			r.publishAndRemove("old")
-			r.emptyTrash() // by then the store has the tombstone
-			s, record := r.origins[0], r.publish("rc", numbered(1))
-			h := r.joined(0, s)
-			must.Pass(t, h.attach(t.Context(), "rc"))
-			r.origins[1].heard("rc")
-			h.leave()
-			s.stop()
-			must.Pass(t, vfs.ReplaceFile(s.disk, "/store/"+file, []byte("{}"), 0o644))
-			r.start()
-			must.Pass(t, r.remove("rc"))
-			r.emptyTrash()
-			r.wantData(record, true)
-			_, _, err := s.folder().Check(nil)
-			must.Pass(t, err)
+			bubble.Test(t, func(t *testing.T) {
+				r := newRig(t, 2)
+				r.publishAndRemove("old")
+				r.emptyTrash() // by then the store has the tombstone
+				s, record := r.origins[0], r.publish("rc", numbered(1))
+				h := r.joined(0, s)
+				must.Pass(t, h.attach(t.Context(), "rc"))
+				r.origins[1].heard("rc")
+				h.leave()
+				s.stop()
+				must.Pass(t, vfs.ReplaceFile(s.disk, "/store/"+file, []byte("{}"), 0o644))
+				r.start()
+				must.Pass(t, r.remove("rc"))
+				r.emptyTrash()
+				r.wantData(record, true)
+				_, _, err := s.folder().Check(nil)
+				must.Pass(t, err)
+			})
 		})
 	}
 }
 
 func TestKeepLastSparesWhatATagCanBeRolledBackTo(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		for i := range 6 {
 			r.publishTagged(fmt.Sprint("rc", i), numbered(i), "latest")
@@ -155,7 +159,7 @@ func TestKeepLastSparesWhatATagCanBeRolledBackTo(t *testing.T) {
 }
 
 func TestRemoveIsAllOrNothing(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		slow.Test(t)
 		r := newRig(t, 2)
 		r.publish("rc", tinyImage)
@@ -174,50 +178,69 @@ func TestRemoveIsAllOrNothing(t *testing.T) {
 
 // Each release shares half its bytes with one that is being collected, while an attach races its removal.
 func TestCollectBesidePublishesAndAttaches(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2)
-	h, operator := r.joined(0), r.client(keys.Publisher)
-	ctx, stop := context.WithCancel(t.Context())
-	var collector sync.WaitGroup
-	defer collector.Wait()
-	defer stop()
-	collector.Go(func() {
-		for client := r.client(keys.Publisher); ctx.Err() == nil; {
-			if _, err := client.Collect(ctx, originclient.Retention{}); err != nil && ctx.Err() == nil {
-				t.Error(err)
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t, 2)
+		h, operator := r.joined(0), r.client(keys.Publisher)
+		ctx, stop := context.WithCancel(t.Context())
+		var collector sync.WaitGroup
+		defer collector.Wait()
+		defer stop()
+		// The clock moves only while the collector rests, so it does once a step has outlasted many collections.
+		var sinceStep atomic.Int32
+		stepped := make(chan struct{}, 1)
+		step := func() {
+			sinceStep.Store(0)
+			select {
+			case stepped <- struct{}{}:
+			default:
 			}
 		}
-	})
-	var attached []store.Record
-	for i := range 30 {
-		name := fmt.Sprint("rc", i)
-		record := r.publish(name, slices.Concat(randomImage(byte(i), 256<<10), randomImage(byte(i+1), 256<<10)))
-		r.wantData(record, true)
-		var attaching sync.WaitGroup
-		if i%2 == 0 {
-			attaching.Go(func() {
-				if err := h.attach(ctx, name); err == nil {
-					attached = append(attached, record)
-				} else if !errors.Is(err, originapi.ErrRemoved) {
+		collector.Go(func() {
+			for client := r.client(keys.Publisher); ctx.Err() == nil; {
+				if _, err := client.Collect(ctx, originclient.Retention{}); err != nil && ctx.Err() == nil {
 					t.Error(err)
 				}
-			})
-		}
-		if i%4 == 0 {
+				if sinceStep.Add(1) > 30 {
+					select {
+					case <-stepped:
+					case <-time.After(5 * time.Millisecond):
+					}
+				}
+			}
+		})
+		var attached []store.Record
+		for i := range 30 {
+			name := fmt.Sprint("rc", i)
+			step()
+			record := r.publish(name, slices.Concat(randomImage(byte(i), 256<<10), randomImage(byte(i+1), 256<<10)))
+			r.wantData(record, true)
+			step()
+			var attaching sync.WaitGroup
+			if i%2 == 0 {
+				attaching.Go(func() {
+					if err := h.attach(ctx, name); err == nil {
+						attached = append(attached, record)
+					} else if !errors.Is(err, originapi.ErrRemoved) {
+						t.Error(err)
+					}
+				})
+			}
+			if i%4 == 0 {
+				attaching.Wait()
+			}
+			_, err := operator.Remove(ctx, []string{name})
 			attaching.Wait()
+			must.Pass(t, err)
 		}
-		_, err := operator.Remove(ctx, []string{name})
-		attaching.Wait()
-		must.Pass(t, err)
-	}
-	r.collect(originclient.Retention{})
-	for _, record := range attached {
-		r.wantData(record, true)
-	}
+		r.collect(originclient.Retention{})
+		for _, record := range attached {
+			r.wantData(record, true)
+		}
+	})
 }
 
 func TestKeepLastCountsReleasesThatOnlyAnotherOriginHolds(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		r.publish("old", tinyImage)
 		r.origins[0].disk.(*crashfs.FS).SetHook(func(op crashfs.Op) error {

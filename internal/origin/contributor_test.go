@@ -10,12 +10,13 @@ import (
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 	"swarmboot/test/slow"
 )
 
 func TestAContributorMakesNoMemberOfAnOriginThatItNames(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		slow.Test(t)
 		r := planFarm(t, 2, 0)
 		for _, s := range r.origins { // two farms with one key
@@ -38,7 +39,7 @@ func TestAContributorMakesNoMemberOfAnOriginThatItNames(t *testing.T) {
 
 // The client here leaves every check to the origins.
 func TestAContributorOnlyAddsImagesUnderItsPrefix(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r, ctx := newRig(t, 2), t.Context()
 		ring := must.Get(r.ring.IssueTo(keys.Holder{Role: keys.Contributor, Prefix: "failed-"}))
 		job := must.Get(originclient.NewClient([]string{r.origins[0].addr, r.origins[1].addr}, ring, keys.Contributor))
@@ -65,7 +66,7 @@ func TestAContributorOnlyAddsImagesUnderItsPrefix(t *testing.T) {
 }
 
 func TestOriginsFinishAContributorsPublishThatBrokeOff(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		ring := must.Get(r.ring.IssueTo(keys.Holder{Role: keys.Contributor, Prefix: "job-"}))
 		job := must.Get(originclient.NewClient([]string{r.origins[0].addr}, ring, keys.Contributor))

@@ -1,9 +1,11 @@
 package origin
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
@@ -12,12 +14,13 @@ import (
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 	"swarmboot/test/slow"
 )
 
 func TestEmptyOriginCatchesUp(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		slow.Test(t)
 		r := newRig(t, 2)
 		full, empty := r.origins[0], r.origins[1]
@@ -67,7 +70,7 @@ func TestEmptyOriginCatchesUp(t *testing.T) {
 }
 
 func TestARestartedOriginWaitsForItsPeerEvenWithNoList(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		r.origins[0].publishLocally("first", randomImage(1, 1<<20))
 		eventually(t, "the first image is copied", func() bool { return r.origins[1].has("first") })
@@ -83,7 +86,7 @@ func TestARestartedOriginWaitsForItsPeerEvenWithNoList(t *testing.T) {
 }
 
 func TestOldDiskDoesNotBringARemovedNameBack(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		current, old := r.origins[0], r.origins[1]
 		ctx := t.Context()
@@ -130,74 +133,100 @@ func flipByte(t *testing.T, dir string) {
 }
 
 func TestRepair(t *testing.T) {
-	t.Parallel()
-	r := rigOnRealDisks(t, 2)
-	damaged := r.origins[0]
-	r.publish("rc", randomImage(1, 4<<20))
-	damaged.stop()
-	flipByte(t, filepath.Join(damaged.dir, "packs"))
-	flipByte(t, filepath.Join(damaged.dir, "images"))
+	bubble.Test(t, func(t *testing.T) {
+		r := rigOnRealDisks(t, 2)
+		damaged := r.origins[0]
+		r.publish("rc", randomImage(1, 4<<20))
+		damaged.stop()
+		flipByte(t, filepath.Join(damaged.dir, "packs"))
+		flipByte(t, filepath.Join(damaged.dir, "images"))
 
-	st, err := store.Open(vfs.OS, damaged.dir)
-	must.Pass(t, err)
-	defer st.Close()
-	found, err := st.Verify(t.Context())
-	if err != nil || len(found) != 1 {
-		t.Fatal(found, err)
-	}
-	must.Pass(t, r.client(keys.Origin).Repair(t.Context(), st, found[0]))
-	damaged.start()
-	if !damaged.has("rc") {
-		t.Fatal("the image is still damaged")
-	}
+		st, err := store.Open(vfs.OS, damaged.dir)
+		must.Pass(t, err)
+		defer st.Close()
+		found, err := st.Verify(t.Context())
+		if err != nil || len(found) != 1 {
+			t.Fatal(found, err)
+		}
+		must.Pass(t, r.client(keys.Origin).Repair(t.Context(), st, found[0]))
+		damaged.start()
+		if !damaged.has("rc") {
+			t.Fatal("the image is still damaged")
+		}
+	})
 }
 
 func TestACopyReadsThePiecesThatItReuses(t *testing.T) {
-	t.Parallel()
-	r := rigOnRealDisks(t, 2)
-	damaged := r.origins[0]
-	record, h := r.publish("rc", randomImage(1, 4<<20)), r.joined(0)
-	must.Pass(t, h.attach(t.Context(), "rc"))
-	r.origins[1].heard("rc")
-	must.Get(r.client(keys.Publisher).Remove(t.Context(), []string{"rc"}))
-	damaged.stop()
-	flipByte(t, filepath.Join(damaged.dir, "packs"))
-	flipByte(t, filepath.Join(damaged.dir, "images")) // so verify does not know of the image
-	damaged.start()
-	eventually(t, "the image is copied", func() bool { return damaged.catalog.Holds("rc") })
-	onlooker := must.Get(store.Open(vfs.OS, damaged.dir))
-	defer onlooker.Close()
-	if refs, err := onlooker.Damaged(t.Context(), record); err != nil || len(refs) > 0 {
-		t.Errorf("the copy lacks %v (%v)", refs, err)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		r := rigOnRealDisks(t, 2)
+		damaged := r.origins[0]
+		record, h := r.publish("rc", randomImage(1, 4<<20)), r.joined(0)
+		must.Pass(t, h.attach(t.Context(), "rc"))
+		r.origins[1].heard("rc")
+		must.Get(r.client(keys.Publisher).Remove(t.Context(), []string{"rc"}))
+		damaged.stop()
+		flipByte(t, filepath.Join(damaged.dir, "packs"))
+		flipByte(t, filepath.Join(damaged.dir, "images")) // so verify does not know of the image
+		damaged.start()
+		eventually(t, "the image is copied", func() bool { return damaged.catalog.Holds("rc") })
+		onlooker := must.Get(store.Open(vfs.OS, damaged.dir))
+		defer onlooker.Close()
+		if refs, err := onlooker.Damaged(t.Context(), record); err != nil || len(refs) > 0 {
+			t.Errorf("the copy lacks %v (%v)", refs, err)
+		}
+	})
 }
 
 func TestAnOriginReadsAnImageThatItRecordsByItself(t *testing.T) {
-	t.Parallel()
-	r := rigOnRealDisks(t, 1)
-	only, record := r.origins[0], r.publish("rc", randomImage(1, 4<<20))
-	flipByte(t, filepath.Join(only.dir, "packs"))
-	record.Name = "next"
-	only.order(catalog.Command{Bind: &catalog.Binding{Record: record}})
-	eventually(t, "it has judged the image", func() bool {
-		return only.catalog.Holds("next") || len(must.Get(only.store.Missing(t.Context(), record))) > 0
+	bubble.Test(t, func(t *testing.T) {
+		r := rigOnRealDisks(t, 1)
+		only, record := r.origins[0], r.publish("rc", randomImage(1, 4<<20))
+		flipByte(t, filepath.Join(only.dir, "packs"))
+		record.Name = "next"
+		only.order(catalog.Command{Bind: &catalog.Binding{Record: record}})
+		eventually(t, "it has judged the image", func() bool {
+			return only.catalog.Holds("next") || len(must.Get(only.store.Missing(t.Context(), record))) > 0
+		})
+		if only.catalog.Holds("next") {
+			t.Error("it counts a rotten image as held")
+		}
 	})
-	if only.catalog.Holds("next") {
-		t.Error("it counts a rotten image as held")
-	}
 }
 
 func TestDamageThatAReadFindsIsMended(t *testing.T) {
-	t.Parallel()
-	r := rigOnRealDisks(t, 2)
-	damaged := r.origins[0]
-	record := r.publish("rc", randomImage(1, 4<<20))
-	flipByte(t, filepath.Join(damaged.dir, "packs"))
-	onlooker := must.Get(store.Open(vfs.OS, damaged.dir)) // the origin's own store would have the piece mended at once
-	defer onlooker.Close()
-	refs, err := onlooker.Damaged(t.Context(), record)
-	if err != nil || len(refs) != 1 {
-		t.Fatal(refs, err)
-	}
-	eventually(t, "the piece reads again", func() bool { _, err := damaged.replica.Read(refs[0].Name); return err == nil })
+	bubble.Test(t, func(t *testing.T) {
+		r := rigOnRealDisks(t, 2)
+		damaged := r.origins[0]
+		record := r.publish("rc", randomImage(1, 4<<20))
+		flipByte(t, filepath.Join(damaged.dir, "packs"))
+		onlooker := must.Get(store.Open(vfs.OS, damaged.dir)) // the origin's own store would have the piece mended at once
+		defer onlooker.Close()
+		refs, err := onlooker.Damaged(t.Context(), record)
+		if err != nil || len(refs) != 1 {
+			t.Fatal(refs, err)
+		}
+		eventually(t, "the piece reads again", func() bool { _, err := damaged.replica.Read(refs[0].Name); return err == nil })
+	})
+}
+
+// N2760: each origin's request for the piece made the other find its own damage and ask back, as fast as they could and for ever.
+func TestOriginsWithTheSameDamageStopAskingEachOther(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r, image := rigOnRealDisks(t, 2), randomImage(1, 1<<20)
+		record := r.publish("rc", image)
+		r.spoil(image)
+		onlooker := must.Get(store.Open(vfs.OS, r.origins[0].dir))
+		defer onlooker.Close()
+		piece := must.Get(onlooker.Damaged(t.Context(), record))[0].Name
+		const allowance = 1 << 20
+		budget := &r.origins[1].gate.budget
+		budget.Store(allowance)
+		if _, err := r.origins[0].replica.Read(piece); !errors.Is(err, store.ErrDamaged) {
+			t.Fatalf("the read gave %v", err)
+		}
+		synctest.Wait()
+		if used := allowance - budget.Load(); used == 0 || used > 16<<10 {
+			t.Errorf("after one read, the other origin was sent %d bytes", used)
+		}
+	})
 }

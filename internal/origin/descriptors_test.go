@@ -7,10 +7,11 @@ import (
 	"testing"
 
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/bubble"
 )
 
 func TestAnOriginWithoutDescriptorsRefusesNoPiece(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		s, record := r.origins[0], r.publish("rc", tinyImage)
 		var failures atomic.Int32

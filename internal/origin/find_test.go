@@ -8,11 +8,12 @@ import (
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/upload"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 )
 
 func TestContentIsFoundOnlyIfEveryOriginHasThoseVeryBytes(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		other := bytes.Repeat(randomImage(1, 512), 8)
 		r.publish("rc", tinyImage)

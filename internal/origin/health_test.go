@@ -7,12 +7,13 @@ import (
 
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 	"swarmboot/test/slow"
 )
 
 func TestAnOriginThatRefusesTagsSaysSoAndNamesTheWayOut(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		slow.Test(t)
 		r := newRig(t, 2)
 		r.publish("rc", tinyImage)

@@ -8,6 +8,7 @@ import (
 	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 	"swarmboot/test/slow"
 )
@@ -32,49 +33,50 @@ func TestAFarmThatHasLostAChangeRefusesTagsAndChanges(t *testing.T) {
 		"three that have made a new change": {2, 1, true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			r, ctx, disk := newFarm(t, c.origins, c.witnesses), t.Context(), crashfs.New(1)
-			r.publish("good", numbered(1))
-			r.publishTagged("bad", numbered(2), "latest")
-			older := r.backup()
-			must.Pass(t, r.tagLatest("good", 0))
-			h := r.hostOn(disk, 0)
-			r.awaitReceipt(h)
-			h.leave()
-			newer := r.backup()
-			r.restore(older)
-			if c.overwritten {
-				r.publish("other", numbered(3))
-			}
+			bubble.Test(t, func(t *testing.T) {
+				r, ctx, disk := newFarm(t, c.origins, c.witnesses), t.Context(), crashfs.New(1)
+				r.publish("good", numbered(1))
+				r.publishTagged("bad", numbered(2), "latest")
+				older := r.backup()
+				must.Pass(t, r.tagLatest("good", 0))
+				h := r.hostOn(disk, 0)
+				r.awaitReceipt(h)
+				h.leave()
+				newer := r.backup()
+				r.restore(older)
+				if c.overwritten {
+					r.publish("other", numbered(3))
+				}
 
-			h = r.hostOn(disk, 0)
-			wantWords(t, h.attach(ctx, "latest"), "--lost-history")
-			if image, err := h.Resolve(ctx, catalog.Ref{Name: "good"}); err != nil || !image.Unsure {
-				t.Errorf("a name gave %+v (%v)", image, err)
-			}
-			for _, s := range r.members() {
-				eventually(t, "the log has the loss", func() bool { return s.catalog.CheckHistory() != nil })
-			}
-			h.leave()
-			r.stop()
-			r.start()
-			_, tag := r.gives("latest")
-			_, _, publish := uploadToAll(ctx, r.client(keys.Publisher), "next", numbered(4))
-			_, gc := r.client(keys.Publisher).Collect(ctx, originclient.Retention{})
-			for _, err := range []error{tag, publish, gc, r.remove("good"), r.tagLatest("good", 0), r.origins[0].Ready()} {
-				wantRetry(t, err)
-				wantWords(t, err, "--lost-history")
-			}
+				h = r.hostOn(disk, 0)
+				wantWords(t, h.attach(ctx, "latest"), "--lost-history")
+				if image, err := h.Resolve(ctx, catalog.Ref{Name: "good"}); err != nil || !image.Unsure {
+					t.Errorf("a name gave %+v (%v)", image, err)
+				}
+				for _, s := range r.members() {
+					eventually(t, "the log has the loss", func() bool { return s.catalog.CheckHistory() != nil })
+				}
+				h.leave()
+				r.stop()
+				r.start()
+				_, tag := r.gives("latest")
+				_, _, publish := uploadToAll(ctx, r.client(keys.Publisher), "next", numbered(4))
+				_, gc := r.client(keys.Publisher).Collect(ctx, originclient.Retention{})
+				for _, err := range []error{tag, publish, gc, r.remove("good"), r.tagLatest("good", 0), r.origins[0].Ready()} {
+					wantRetry(t, err)
+					wantWords(t, err, "--lost-history")
+				}
 
-			h = r.hostOn(disk, 0)
-			if c.pardoned {
-				must.Pass(t, r.client(keys.Publisher).Pardon(ctx), r.tagLatest("good", 0))
-			} else {
-				r.restore(newer)
-			}
-			r.wantTag("latest", "good")
-			eventually(t, "the host attaches the tag", func() bool { return h.attach(ctx, "latest") == nil })
-			r.publish("next", numbered(4))
+				h = r.hostOn(disk, 0)
+				if c.pardoned {
+					must.Pass(t, r.client(keys.Publisher).Pardon(ctx), r.tagLatest("good", 0))
+				} else {
+					r.restore(newer)
+				}
+				r.wantTag("latest", "good")
+				eventually(t, "the host attaches the tag", func() bool { return h.attach(ctx, "latest") == nil })
+				r.publish("next", numbered(4))
+			})
 		})
 	}
 }
@@ -91,36 +93,37 @@ func TestOneMemberIsEnoughToKeepAChangeThroughAPowerCut(t *testing.T) {
 		"only one origin has a disk": {1, 0, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			r := newFarm(t, 2, c.witnesses)
-			r.publish("good", numbered(1))
-			r.publishTagged("bad", numbered(2), "latest")
-			disks, h := r.backup(), r.joined(0)
-			must.Pass(t, r.tagLatest("good", 0))
-			r.awaitReceipt(h)
-			kept := r.members()[c.kept]
-			must.Pass(t, kept.farm.Rewrite(t.Context())) // a majority need not include it
-			r.stop()
-			for i, s := range r.members() {
-				if s != kept && c.empty {
-					s.disk = crashfs.New(2)
-				} else if s != kept {
-					s.disk = disks[i]
+			bubble.Test(t, func(t *testing.T) {
+				r := newFarm(t, 2, c.witnesses)
+				r.publish("good", numbered(1))
+				r.publishTagged("bad", numbered(2), "latest")
+				disks, h := r.backup(), r.joined(0)
+				must.Pass(t, r.tagLatest("good", 0))
+				r.awaitReceipt(h)
+				kept := r.members()[c.kept]
+				must.Pass(t, kept.farm.Rewrite(t.Context())) // a majority need not include it
+				r.stop()
+				for i, s := range r.members() {
+					if s != kept && c.empty {
+						s.disk = crashfs.New(2)
+					} else if s != kept {
+						s.disk = disks[i]
+					}
+					s.start()
+					if image, err := h.Resolve(t.Context(), catalog.Ref{Name: "latest"}); err == nil && image.Name != "good" {
+						t.Fatalf("with %d members started, the tag gave %s", i+1, image.Name)
+					}
 				}
-				s.start()
-				if image, err := h.Resolve(t.Context(), catalog.Ref{Name: "latest"}); err == nil && image.Name != "good" {
-					t.Fatalf("with %d members started, the tag gave %s", i+1, image.Name)
-				}
-			}
-			r.settle()
-			r.wantTag("latest", "good")
-			r.publish("next", numbered(3))
+				r.settle()
+				r.wantTag("latest", "good")
+				r.publish("next", numbered(3))
+			})
 		})
 	}
 }
 
 func TestAFalseReceiptStopsNothing(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		r.publishTagged("rc", tinyImage, "latest")
 		h := r.joined(0)
@@ -136,7 +139,7 @@ func TestAFalseReceiptStopsNothing(t *testing.T) {
 }
 
 func TestAnOriginWithNoMajorityGivesNamesUnconfirmedAndNoTag(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r, ctx := newFarm(t, 2, 1), t.Context()
 		r.publishTagged("rc", tinyImage, "latest")
 		r.awaitLatest("rc")
@@ -160,45 +163,47 @@ func TestAnOriginWithNoMajorityGivesNamesUnconfirmedAndNoTag(t *testing.T) {
 }
 
 func TestAnOriginThatCannotConfirmALookupPassesItOn(t *testing.T) {
-	t.Parallel()
-	r := newFarm(t, 2, 1)
-	deaf := r.origins[0]
-	r.publish("good", numbered(1))
-	r.publishTagged("bad", numbered(2), "latest")
-	deaf.stop()
-	must.Pass(t, r.tagLatest("good", 1))
-	deaf.gate.paused.Store(true) // it can call the others, but never finds its own address
-	deaf.start()
-	eventually(t, "another member confirms the tag", func() bool {
-		answer, err := deaf.lookUpAnyhow(t.Context(), originapi.Confirmation{Name: "latest"})
-		if err == nil && (answer.Record.Name != "good" || answer.Unconfirmed) {
-			t.Fatalf("it gave %+v", answer)
+	bubble.Test(t, func(t *testing.T) {
+		r := newFarm(t, 2, 1)
+		deaf := r.origins[0]
+		r.publish("good", numbered(1))
+		r.publishTagged("bad", numbered(2), "latest")
+		deaf.stop()
+		must.Pass(t, r.tagLatest("good", 1))
+		deaf.gate.pause() // it can call the others, but never finds its own address
+		deaf.start()
+		eventually(t, "another member confirms the tag", func() bool {
+			answer, err := deaf.lookUpAnyhow(t.Context(), originapi.Confirmation{Name: "latest"})
+			if err == nil && (answer.Record.Name != "good" || answer.Unconfirmed) {
+				t.Fatalf("it gave %+v", answer)
+			}
+			return err == nil
+		})
+		if deaf.farm.Status().Awake {
+			t.Error("it has woken, so the test shows nothing")
 		}
-		return err == nil
 	})
-	if deaf.farm.Status().Awake {
-		t.Error("it has woken, so the test shows nothing")
-	}
 }
 
 func TestANameBootsAfterAPowerCutThatFollowedItsPublishAtOnce(t *testing.T) {
 	t.Parallel()
 	for name, witnesses := range map[string]int{"the disk lacks that the entry is committed": 0, "the disk lacks the entry": 1} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			r := newFarm(t, 2, witnesses)
-			s, o := r.origins[0], r.origins[0].Origin
-			s.hangOn(func(op crashfs.Op) bool {
-				_, unbound := o.catalog.Image("rc")
-				return writesLog(op) && (unbound == nil || witnesses > 0 && o.isPending("rc"))
+			bubble.Test(t, func(t *testing.T) {
+				r := newFarm(t, 2, witnesses)
+				s, o := r.origins[0], r.origins[0].Origin
+				s.hangOn(func(op crashfs.Op) bool {
+					_, unbound := o.catalog.Image("rc")
+					return writesLog(op) && (unbound == nil || witnesses > 0 && o.isPending("rc"))
+				})
+				record := r.publish("rc", tinyImage)
+				r.awaitCopies("rc")
+				r.stop()
+				s.start()
+				if image, err := r.joined(0).Resolve(t.Context(), catalog.Ref{Name: "rc"}); err != nil || image.Record != record || !image.Unsure {
+					t.Errorf("got %+v (%v)", image, err)
+				}
 			})
-			record := r.publish("rc", tinyImage)
-			r.awaitCopies("rc")
-			r.stop()
-			s.start()
-			if image, err := r.joined(0).Resolve(t.Context(), catalog.Ref{Name: "rc"}); err != nil || image.Record != record || !image.Unsure {
-				t.Errorf("got %+v (%v)", image, err)
-			}
 		})
 	}
 }

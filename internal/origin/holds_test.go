@@ -15,6 +15,7 @@ import (
 	"swarmboot/internal/origin/serve"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/upload"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 )
 
@@ -25,7 +26,7 @@ func (s *site) awaitHold(silent bool) {
 }
 
 func TestAHeldImageOutlastsRmGcAndARestart(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		record, reader := r.publish("rc", tinyImage), r.client(keys.Reader)
 		_, release, err := reader.Hold(t.Context(), originapi.Hold{Name: "rc"})
@@ -49,7 +50,7 @@ func TestAHeldImageOutlastsRmGcAndARestart(t *testing.T) {
 }
 
 func TestAHoldThatBreaksOffCountsUnlessTheGraceIsShortened(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		record, reader := r.publish("rc", tinyImage), r.client(keys.Reader)
 		_, release, err := reader.Hold(t.Context(), originapi.Hold{Name: "rc"})
@@ -66,7 +67,7 @@ func TestAHoldThatBreaksOffCountsUnlessTheGraceIsShortened(t *testing.T) {
 }
 
 func TestRetentionSparesTheBaseOfARunningPublish(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		base := r.publish("base", tinyImage)
 		r.publish("nightly", randomImage(1, 4096))
@@ -116,7 +117,7 @@ func TestAReadersKeyKeepsOnlySoManyNamesFromRetention(t *testing.T) {
 }
 
 func TestASweepThatListsNoHoldsFreesNoHeldImage(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		s, record := r.origins[0], r.publish("rc", tinyImage)
 		must.Get(s.holds.take(serve.Caller{}, record, s.isRemoved))(false)

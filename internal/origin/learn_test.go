@@ -7,6 +7,7 @@ import (
 
 	"swarmboot/internal/image/profile"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 )
 
@@ -26,7 +27,7 @@ func TestALargeFarmReportsNoFasterThanAnOriginCanAfford(t *testing.T) {
 }
 
 func TestHostsLearnFromEachOtherWhileEitherOriginIsDown(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		r.origins[0].stop()
 		for image := range byte(2) { // each prefers another origin

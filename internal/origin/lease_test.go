@@ -28,6 +28,7 @@ import (
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/internal/upload"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 )
 
@@ -43,7 +44,7 @@ func (s stalling) Finish(ctx context.Context, r store.Record) (store.Record, err
 }
 
 func TestGCBesideAPublishFreesOnlyWhatThatDoesNotReuse(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r, reused := newRig(t, 2), randomImage(1, 1<<20)
 		r.publish("reused", reused)
 		other := r.publish("other", randomImage(2, 1<<20))
@@ -63,7 +64,7 @@ func TestGCBesideAPublishFreesOnlyWhatThatDoesNotReuse(t *testing.T) {
 }
 
 func TestContributorsHoldUpNoRelease(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		for i := range ingest.MaxLeases {
 			r.origins[0].holdLeaseAs(t.Context(), keys.Contributor, fmt.Sprint(i))
@@ -84,38 +85,40 @@ func bootableAndUnread(t *testing.T) (*site, store.Record) {
 }
 
 func TestARestartDoesNotMakeAnUnreadImageCount(t *testing.T) {
-	t.Parallel()
-	s, record := bootableAndUnread(t)
-	readsPack := func(op crashfs.Op) bool { return op.Kind == crashfs.Read && strings.Contains(op.Path, "/packs/") }
-	mend := s.hangOn(readsPack)
-	s.order(catalog.Command{Bind: &catalog.Binding{Record: record}})
-	disk := s.backup()
-	mend()
-	restarted := ingest.New(ingest.Config{FS: disk, Dir: "/store", Catalog: catalog.New(time.Now), Tasks: chores.New(quiet)})
-	if !restarted.IsUnread(record.Name) {
-		t.Error("after a power cut, it would count as holding an image that it has not read")
-	}
+	bubble.Test(t, func(t *testing.T) {
+		s, record := bootableAndUnread(t)
+		readsPack := func(op crashfs.Op) bool { return op.Kind == crashfs.Read && strings.Contains(op.Path, "/packs/") }
+		mend := s.hangOn(readsPack)
+		s.order(catalog.Command{Bind: &catalog.Binding{Record: record}})
+		disk := s.backup()
+		mend()
+		restarted := ingest.New(ingest.Config{FS: disk, Dir: "/store", Catalog: catalog.New(time.Now), Tasks: chores.New(quiet)})
+		if !restarted.IsUnread(record.Name) {
+			t.Error("after a power cut, it would count as holding an image that it has not read")
+		}
+	})
 }
 
 func TestAnOriginThatWasDroppedBetweenTheStagesReadsBeforeItCounts(t *testing.T) {
-	t.Parallel()
-	s, record := bootableAndUnread(t)
-	var read atomic.Bool
-	s.failOn(func(op crashfs.Op) bool {
-		if op.Kind == crashfs.Read && strings.Contains(op.Path, "/packs/") {
-			read.Store(true)
+	bubble.Test(t, func(t *testing.T) {
+		s, record := bootableAndUnread(t)
+		var read atomic.Bool
+		s.failOn(func(op crashfs.Op) bool {
+			if op.Kind == crashfs.Read && strings.Contains(op.Path, "/packs/") {
+				read.Store(true)
+			}
+			return false
+		})
+		s.order(catalog.Command{Bind: &catalog.Binding{Record: record}})
+		eventually(t, "the origin holds the image", func() bool { return s.correct(s.catalog.Listings())[1].Held })
+		if !read.Load() {
+			t.Error("it counts as holding an image that it has not read")
 		}
-		return false
 	})
-	s.order(catalog.Command{Bind: &catalog.Binding{Record: record}})
-	eventually(t, "the origin holds the image", func() bool { return s.correct(s.catalog.Listings())[1].Held })
-	if !read.Load() {
-		t.Error("it counts as holding an image that it has not read")
-	}
 }
 
 func TestNoNameIsBoundToPiecesThatGCHasFreed(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		s, record := r.origins[0], r.publish("old", randomImage(1, 1<<20))
 		u := must.Get(upload.Start(t.Context(), r.client(keys.Publisher), upload.Options{})) // its lease keeps nothing, as if it had been lost
@@ -147,7 +150,7 @@ func (s *site) holdLeaseAs(ctx context.Context, role keys.Role, id string) *http
 }
 
 func TestGCSaysWhichPublishItWaitsFor(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		s := r.origins[0]
 		defer must.Get(s.store.Pin(t.Context()))()
@@ -162,7 +165,7 @@ func TestGCSaysWhichPublishItWaitsFor(t *testing.T) {
 }
 
 func TestGCKeepsWhatAProvedCommitHasOfItsParent(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		s, record := r.origins[0], r.publish("parent", randomImage(1, 1<<20))
 		must.Pass(t, r.remove("parent"))
@@ -175,7 +178,7 @@ func TestGCKeepsWhatAProvedCommitHasOfItsParent(t *testing.T) {
 }
 
 func TestAnUploadTakesOnePlaceUnderAllOfAnOriginsAddresses(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := newRig(t, 1).origins[0]
 		for i := range ingest.MaxLeases - 1 {
 			s.holdLeaseAs(t.Context(), keys.Publisher, fmt.Sprint(i))
@@ -186,7 +189,7 @@ func TestAnUploadTakesOnePlaceUnderAllOfAnOriginsAddresses(t *testing.T) {
 }
 
 func TestNoNameIsBoundOnPacksWhoseFolderIsUnsynced(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		s, record := r.origins[0], r.publish("first", tinyImage)
 		s.failOn(func(op crashfs.Op) bool { return op.Kind == crashfs.SyncDir && strings.HasSuffix(op.Path, "packs") })
@@ -202,7 +205,7 @@ type patientWriter struct{ *httptest.ResponseRecorder }
 func (patientWriter) SetWriteDeadline(time.Time) error { return nil }
 
 func TestGCKeepsAnImageWhoseNameIsBeingBound(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		s, record := r.origins[0], r.publish("old", randomImage(1, 1<<20))
 		must.Pass(t, r.remove("old"))

@@ -17,6 +17,7 @@ import (
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/internal/upload"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 )
 
@@ -40,7 +41,7 @@ func (r *rig) publishEarly(least int, between func(record store.Record, kill fun
 }
 
 func TestOriginsPullEveryPieceFromAnEarlyPublisher(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		for _, least := range []int{0, 2} { // which decides whether the origins relay
 			r := newRig(t, 2)
 			must.Pass(t, r.publishEarly(least, func(record store.Record, _ func()) {
@@ -80,7 +81,7 @@ func (p onlyPages) Add(name piece.Name, stored []byte, content store.Content) er
 }
 
 func TestTheSameCommandResumesForAKilledEarlyPublisher(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		h := r.joined(0)
 		ctx, kill := context.WithCancel(t.Context())
@@ -106,7 +107,7 @@ func TestTheSameCommandResumesForAKilledEarlyPublisher(t *testing.T) {
 }
 
 func TestALenderThatHangsOrLiesSpoilsNoPull(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r, stored := newRig(t, 1), piece.Raw.Encode(nil, tinyImage)
 		s := r.origins[0]
 		lend := func(id string, find func() []byte) {
@@ -176,7 +177,7 @@ func (p *pulledFirst) Finish(ctx context.Context, record store.Record) (store.Re
 }
 
 func TestAPulledPieceIsNotSentAgain(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		image := randomImage(3, 10<<20)                      // The batches that can be under way hold little more than half of it.
 		for least, copies := range map[int]int{0: 1, 2: 2} { // With --min-origins, the publisher sends each origin its own copy.
 			r := newRig(t, 2)

@@ -18,12 +18,13 @@ import (
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 	"swarmboot/test/slow"
 )
 
 func TestALogThatLosesIsSetAsideAndStopsTheFarmThroughRestarts(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		slow.Test(t)
 		r := newRig(t, 2)
 		r.publish("good", numbered(1))
@@ -59,7 +60,7 @@ func TestALogThatLosesIsSetAsideAndStopsTheFarmThroughRestarts(t *testing.T) {
 }
 
 func TestADiskFromBeforeARestoreRemovesNoLaterImage(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		slow.Test(t)
 		r := newRig(t, 2)
 		r.publish("base", numbered(1))
@@ -96,39 +97,41 @@ func givenUpRemoval(t *testing.T) (*rig, *site) {
 
 func TestAMemberThatHasGivenUpItsLogRemovesNothing(t *testing.T) {
 	slow.Test(t)
-	t.Parallel()
-	r, _ := givenUpRemoval(t)
-	r.start()
-	r.emptyTrash()
-	r.wantTag("rc", "rc")
-	r.awaitCopies("rc")
+	bubble.Test(t, func(t *testing.T) {
+		r, _ := givenUpRemoval(t)
+		r.start()
+		r.emptyTrash()
+		r.wantTag("rc", "rc")
+		r.awaitCopies("rc")
+	})
 }
 
 func TestAMemberThatIsKilledAsItGivesUpItsLogRemovesNothing(t *testing.T) {
 	slow.Test(t)
-	t.Parallel()
-	r, s := givenUpRemoval(t)
-	var deleting atomic.Bool
-	s.hangOn(func(op crashfs.Op) bool {
-		if op.Kind == crashfs.Remove && op.Path == "/store/removed/rc" {
-			deleting.Store(true)
-		}
-		return deleting.Load() && op.Path == "/store/removed/rc"
+	bubble.Test(t, func(t *testing.T) {
+		r, s := givenUpRemoval(t)
+		var deleting atomic.Bool
+		s.hangOn(func(op crashfs.Op) bool {
+			if op.Kind == crashfs.Remove && op.Path == "/store/removed/rc" {
+				deleting.Store(true)
+			}
+			return deleting.Load() && op.Path == "/store/removed/rc"
+		})
+		s.start()
+		eventually(t, "it is about to delete the tombstone, and has saved all that it can", func() bool {
+			_, _, unsaved := raftlog.Load(s.disk, s.dir, catalog.New(time.Now))
+			return deleting.Load() && (unsaved == nil || strings.Contains(fmt.Sprint(s.farm.Status().Problem), "cannot save"))
+		})
+		s.stop()
+		r.start()
+		must.Pass(t, s.shelf.Reconcile())
+		r.wantTag("rc", "rc")
+		r.awaitCopies("rc")
 	})
-	s.start()
-	eventually(t, "it is about to delete the tombstone, and has saved all that it can", func() bool {
-		_, _, unsaved := raftlog.Load(s.disk, s.dir, catalog.New(time.Now))
-		return deleting.Load() && (unsaved == nil || strings.Contains(fmt.Sprint(s.farm.Status().Problem), "cannot save"))
-	})
-	s.stop()
-	r.start()
-	must.Pass(t, s.shelf.Reconcile())
-	r.wantTag("rc", "rc")
-	r.awaitCopies("rc")
 }
 
 func TestAMemberOfAnotherFarmConfirmsNothing(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		r.publishAndRemove("rc")
 		peer := originclient.NewPeer(r.origins[0].addr, r.ring)
@@ -139,7 +142,7 @@ func TestAMemberOfAnotherFarmConfirmsNothing(t *testing.T) {
 }
 
 func TestALoneOriginRepairsItsLogFromTheSecondCopy(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		slow.Test(t)
 		r := newRig(t, 1)
 		s := r.origins[0]
@@ -155,7 +158,7 @@ func TestALoneOriginRepairsItsLogFromTheSecondCopy(t *testing.T) {
 }
 
 func TestAMemberThatCannotReadItsLogTakesAnothers(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		r.publishTagged("rc", tinyImage, "latest")
 		r.stop()
@@ -168,7 +171,7 @@ func TestAMemberThatCannotReadItsLogTakesAnothers(t *testing.T) {
 }
 
 func TestALoneOriginHasTheTombstoneWhenItAnswers(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		for _, name := range []string{"rc1", "rc2", "rc3"} { // The timer cannot come in between each time.
 			r.publish(name, tinyImage)
@@ -180,7 +183,7 @@ func TestALoneOriginHasTheTombstoneWhenItAnswers(t *testing.T) {
 }
 
 func TestALoneOriginHasMarkedItsFolderWhenItAnswersTheFirstChange(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		for range 3 { // The timer cannot come in between each time.
 			r := newRig(t, 1)
 			r.publish("rc", tinyImage)
@@ -192,7 +195,7 @@ func TestALoneOriginHasMarkedItsFolderWhenItAnswersTheFirstChange(t *testing.T) 
 }
 
 func TestOneOfAPairHasMarkedItsFolderWhenTheFirstChangeIsAnswered(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		for range 3 {
 			r := newRig(t, 2)
 			r.publish("rc", tinyImage)
@@ -204,7 +207,7 @@ func TestOneOfAPairHasMarkedItsFolderWhenTheFirstChangeIsAnswered(t *testing.T) 
 }
 
 func TestAMistypedNameIsNotFoundWhileAnOriginIsDown(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		r.publish("rc", tinyImage)
 		r.origins[0].stop()
@@ -214,7 +217,7 @@ func TestAMistypedNameIsNotFoundWhileAnOriginIsDown(t *testing.T) {
 }
 
 func TestAnOriginThatHasYetToWakeCallsNoImageRemoved(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		r.publishAndRemove("rc")
 		s := r.origins[0]

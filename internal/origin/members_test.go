@@ -12,15 +12,16 @@ import (
 	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/origin/raftlog"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/network"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs/crashfs"
-	"swarmboot/test/memnet"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 	"swarmboot/test/slow"
 )
 
 func TestALogIsFoundedOnlyOnceEveryPeerHasAnswered(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		slow.Test(t)
 		r := planFarm(t, 2, 1)
 		r.origins[0].start()
@@ -41,29 +42,30 @@ func TestALoneOriginGainsAPeerAndAWitness(t *testing.T) {
 	t.Parallel()
 	for name, restarted := range map[string]bool{"once it lists them": true, "while it runs": false} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			r := newRig(t, 1)
-			first := r.origins[0]
-			r.publishAndRemove("old")
-			r.publishTagged("rc1", numbered(1), "latest")
-			farm, h := first.catalog.Farm(), r.joined(0)
-			second, _ := r.add(false), r.add(true)
-			r.listPeers()
-			if restarted {
+			bubble.Test(t, func(t *testing.T) {
+				r := newRig(t, 1)
+				first := r.origins[0]
+				r.publishAndRemove("old")
+				r.publishTagged("rc1", numbered(1), "latest")
+				farm, h := first.catalog.Farm(), r.joined(0)
+				second, _ := r.add(false), r.add(true)
+				r.listPeers()
+				if restarted {
+					first.stop()
+				}
+				r.start()
+				must.Pass(t, h.attach(t.Context(), "latest"))
+				r.awaitCopies("rc1")
+				if summary := second.catalog.Summary(); summary.Farm != farm || len(summary.Members) != 3 || summary.Origins != 2 {
+					t.Errorf("farm %s has become %+v", farm, summary)
+				}
 				first.stop()
-			}
-			r.start()
-			must.Pass(t, h.attach(t.Context(), "latest"))
-			r.awaitCopies("rc1")
-			if summary := second.catalog.Summary(); summary.Farm != farm || len(summary.Members) != 3 || summary.Origins != 2 {
-				t.Errorf("farm %s has become %+v", farm, summary)
-			}
-			first.stop()
-			_, _, err := uploadTagged(t.Context(), r.client(keys.Publisher), 1, "rc2", numbered(2), "latest")
-			must.Pass(t, err)
-			r.wantTag("latest", "rc2")
-			_, err = r.gives("old")
-			wantError(t, err, originapi.ErrRemoved)
+				_, _, err := uploadTagged(t.Context(), r.client(keys.Publisher), 1, "rc2", numbered(2), "latest")
+				must.Pass(t, err)
+				r.wantTag("latest", "rc2")
+				_, err = r.gives("old")
+				wantError(t, err, originapi.ErrRemoved)
+			})
 		})
 	}
 }
@@ -73,51 +75,52 @@ func TestAPairShrinksToOneAndGrowsAgain(t *testing.T) {
 	t.Parallel()
 	for name, restarted := range map[string]bool{"with the other running": false, "after the other has restarted": true} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			r, ctx := newRig(t, 2), t.Context()
-			left, lost := r.origins[0], r.origins[1]
-			r.publishTagged("rc1", numbered(1), "latest")
-			h, operator := r.joined(0), r.client(keys.Publisher, left)
-			_, err := operator.Forget(ctx, lost.addr, true)
-			wantWords(t, err, "is running")
+			bubble.Test(t, func(t *testing.T) {
+				r, ctx := newRig(t, 2), t.Context()
+				left, lost := r.origins[0], r.origins[1]
+				r.publishTagged("rc1", numbered(1), "latest")
+				h, operator := r.joined(0), r.client(keys.Publisher, left)
+				_, err := operator.Forget(ctx, lost.addr, true)
+				wantWords(t, err, "is running")
 
-			lost.stop()
-			if restarted {
+				lost.stop()
+				if restarted {
+					left.restart()
+				}
+				eventually(t, "attach works", func() bool { return h.attach(ctx, "rc1") == nil })
+				_, _, err = uploadTo(ctx, operator, 1, "rc2", numbered(2))
+				wantRetry(t, err)
+				wantWords(t, err, "swarmboot witness")
+				_, err = operator.Forget(ctx, lost.addr, false)
+				wantRetry(t, err)
+				wantWords(t, err, "--force")
+				if was, err := operator.Forget(ctx, lost.addr, true); err != nil || !was.Origin || was.HistoryLost != restarted {
+					t.Fatal(was, err)
+				} else if restarted { // its disk may be old
+					must.Pass(t, operator.Pardon(ctx))
+				}
+				_, _, err = uploadTagged(ctx, operator, 0, "rc2", numbered(2), "latest")
+				must.Pass(t, err, h.attach(ctx, "latest"))
+
+				left.peers = nil
 				left.restart()
-			}
-			eventually(t, "attach works", func() bool { return h.attach(ctx, "rc1") == nil })
-			_, _, err = uploadTo(ctx, operator, 1, "rc2", numbered(2))
-			wantRetry(t, err)
-			wantWords(t, err, "swarmboot witness")
-			_, err = operator.Forget(ctx, lost.addr, false)
-			wantRetry(t, err)
-			wantWords(t, err, "--force")
-			if was, err := operator.Forget(ctx, lost.addr, true); err != nil || !was.Origin || was.HistoryLost != restarted {
-				t.Fatal(was, err)
-			} else if restarted { // its disk may be old
-				must.Pass(t, operator.Pardon(ctx))
-			}
-			_, _, err = uploadTagged(ctx, operator, 0, "rc2", numbered(2), "latest")
-			must.Pass(t, err, h.attach(ctx, "latest"))
+				must.Get(r.client(keys.Publisher, left).Collect(ctx, originclient.Retention{}))
+				eventually(t, "the host, which still lists the lost origin, attaches the tag", func() bool { return h.attach(ctx, "latest") == nil })
 
-			left.peers = nil
-			left.restart()
-			must.Get(r.client(keys.Publisher, left).Collect(ctx, originclient.Retention{}))
-			eventually(t, "the host, which still lists the lost origin, attaches the tag", func() bool { return h.attach(ctx, "latest") == nil })
-
-			r.start()
-			eventually(t, "a forgotten origin that returns catches up", func() bool { return lost.has("rc2") })
-			if summary := left.catalog.Summary(); summary.Origins != 2 {
-				t.Errorf("the farm is %+v", summary)
-			}
-			r.wantTag("latest", "rc2")
+				r.start()
+				eventually(t, "a forgotten origin that returns catches up", func() bool { return lost.has("rc2") })
+				if summary := left.catalog.Summary(); summary.Origins != 2 {
+					t.Errorf("the farm is %+v", summary)
+				}
+				r.wantTag("latest", "rc2")
+			})
 		})
 	}
 }
 
 // The operator's word was untrue: the member that goes on alone is on a backup, and gives a name away again.
 func TestAReturningMemberKeepsToTheNewEpochAndLosesNoImage(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		slow.Test(t)
 		r, ctx := newRig(t, 2), t.Context()
 		left, away := r.origins[0], r.origins[1]
@@ -146,7 +149,7 @@ func TestAReturningMemberKeepsToTheNewEpochAndLosesNoImage(t *testing.T) {
 }
 
 func TestABackupFromWhileAPeerWasForgottenWaitsForThatPeer(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		slow.Test(t)
 		r, ctx := newRig(t, 2), t.Context()
 		a, b := r.origins[0], r.origins[1]
@@ -183,7 +186,7 @@ func TestABackupFromWhileAPeerWasForgottenWaitsForThatPeer(t *testing.T) {
 }
 
 func TestOriginsThatRestartInTurnRememberThatAThirdIsForgotten(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 3)
 		r.origins[2].stop()
 		must.Get(r.client(keys.Publisher, r.origins[:2]...).Forget(t.Context(), r.origins[2].addr, false))
@@ -195,11 +198,11 @@ func TestOriginsThatRestartInTurnRememberThatAThirdIsForgotten(t *testing.T) {
 }
 
 func TestAnOriginThatAnswersWithAnotherKeyIsNotForgotten(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		other := r.origins[1]
 		other.stop()
-		running := must.Get(Start(Config{Store: "/store", FS: crashfs.New(1), Listener: must.Get(memnet.Listen("tcp", other.addr)),
+		running := must.Get(Start(Config{Store: "/store", FS: crashfs.New(1), Listener: must.Get(network.Listen("tcp", other.addr)),
 			Keys: must.Get(keys.Generate()), Log: quiet}))
 		defer running.Close()
 		eventually(t, "it sees the key", func() bool {
@@ -212,7 +215,7 @@ func TestAnOriginThatAnswersWithAnotherKeyIsNotForgotten(t *testing.T) {
 }
 
 func TestTagsAreAttachedWhileAnOriginIsAdded(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r, ctx := newRig(t, 2), t.Context()
 		r.publish("rc", tinyImage)
 		must.Get(r.client(keys.Publisher).Tag(ctx, catalog.Tagging{Tag: "latest", Image: catalog.Ref{Name: "rc"}}, 0))
@@ -232,7 +235,7 @@ func TestTagsAreAttachedWhileAnOriginIsAdded(t *testing.T) {
 }
 
 func TestAHostThatNamesARetiredOriginInPlaceOfAMemberFailsTheCheck(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		r.publish("rc", tinyImage)
 		r.joined(0, r.origins[0], &site{addr: "127.0.0.1:1"})
@@ -244,7 +247,7 @@ func TestAHostThatNamesARetiredOriginInPlaceOfAMemberFailsTheCheck(t *testing.T)
 }
 
 func TestTheLastOfThreeMakesChangesOnceOneIsForgottenByForce(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		slow.Test(t)
 		r, ctx := newFarm(t, 2, 1), t.Context()
 		r.publishTagged("rc1", numbered(1), "latest")
@@ -281,39 +284,41 @@ func outvotedSurvivor(t *testing.T) (r *rig, last, other *site) {
 
 func TestAChangeThatOnlyForgottenMembersHadReturnsWithThem(t *testing.T) {
 	slow.Test(t)
-	t.Parallel()
-	r, last, _ := outvotedSurvivor(t)
-	last.stop()
-	last.peers = nil
-	last.start()
-	eventually(t, "it refuses the tag after a restart too", func() bool {
-		_, err := last.lookUpConfirmed(t.Context(), originapi.Confirmation{Name: "latest"}, tagTimeout)
-		return errors.Is(err, catalog.ErrHistoryLost)
+	bubble.Test(t, func(t *testing.T) {
+		r, last, _ := outvotedSurvivor(t)
+		last.stop()
+		last.peers = nil
+		last.start()
+		eventually(t, "it refuses the tag after a restart too", func() bool {
+			_, err := last.lookUpConfirmed(t.Context(), originapi.Confirmation{Name: "latest"}, tagTimeout)
+			return errors.Is(err, catalog.ErrHistoryLost)
+		})
+		last.stop()
+		r.listPeers()
+		r.start()
+		r.wantTag("latest", "good")
 	})
-	last.stop()
-	r.listPeers()
-	r.start()
-	r.wantTag("latest", "good")
 }
 
 func TestAChangeThatOnlyForgottenMembersHadIsKeptAsideOnceItsLossIsAccepted(t *testing.T) {
 	slow.Test(t)
-	t.Parallel()
-	r, last, other := outvotedSurvivor(t)
-	must.Pass(t, r.client(keys.Publisher, last).Pardon(t.Context()))
-	last.order(catalog.Command{Tag: &catalog.Tagging{Tag: "beta", Image: catalog.Ref{Name: "bad"}}})
-	r.start()
-	eventually(t, "the other origin has set its log aside", func() bool {
-		folders, _ := other.disk.ReadDir("/store/lost-logs")
-		for _, folder := range folders {
-			kept := catalog.New(time.Now)
-			if _, _, err := raftlog.Load(other.disk, "/store/lost-logs/"+folder.Name(), kept); err == nil {
-				return kept.Beyond(last.catalog) == "tag good latest"
+	bubble.Test(t, func(t *testing.T) {
+		r, last, other := outvotedSurvivor(t)
+		must.Pass(t, r.client(keys.Publisher, last).Pardon(t.Context()))
+		last.order(catalog.Command{Tag: &catalog.Tagging{Tag: "beta", Image: catalog.Ref{Name: "bad"}}})
+		r.start()
+		eventually(t, "the other origin has set its log aside", func() bool {
+			folders, _ := other.disk.ReadDir("/store/lost-logs")
+			for _, folder := range folders {
+				kept := catalog.New(time.Now)
+				if _, _, err := raftlog.Load(other.disk, "/store/lost-logs/"+folder.Name(), kept); err == nil {
+					return kept.Beyond(last.catalog) == "tag good latest"
+				}
 			}
-		}
-		return false
+			return false
+		})
+		r.wantTag("beta", "bad")
 	})
-	r.wantTag("beta", "bad")
 }
 
 // copiesOfALoneStore returns a farm that is off, in which two origins have each run alone on a copy of one store.
@@ -340,31 +345,33 @@ func copiesOfALoneStore(t *testing.T, alsoOnTheCopy ...string) *rig {
 
 func TestACopyOfALoneStoreThatHasOnlyBeenStartedUndoesNoChange(t *testing.T) {
 	slow.Test(t)
-	t.Parallel()
-	r := copiesOfALoneStore(t)
-	r.start()
-	r.wantTag("latest", "rc1")
+	bubble.Test(t, func(t *testing.T) {
+		r := copiesOfALoneStore(t)
+		r.start()
+		r.wantTag("latest", "rc1")
+	})
 }
 
 func TestCopiesOfALoneStoreThatHaveBothChangedKeepTheirLogsAndGiveNoTag(t *testing.T) {
 	slow.Test(t)
-	t.Parallel()
-	r := copiesOfALoneStore(t, "beta", "nightly")
-	for _, s := range r.origins {
-		s.start()
-	}
-	for _, s := range r.origins {
-		eventually(t, "it says why", func() bool { return strings.Contains(fmt.Sprint(s.farm.Status().Problem), "changed apart") })
-	}
-	_, err := r.gives("latest")
-	wantRetry(t, err)
-	r.stop()
-	for i, tag := range []string{"latest", "beta"} {
-		s := r.origins[i]
-		s.peers = nil
-		s.start()
-		if image, _ := s.catalog.LookUp(tag); image.Name != []string{"rc1", "rc2"}[i] {
-			t.Errorf("%s is now %q", tag, image.Name)
+	bubble.Test(t, func(t *testing.T) {
+		r := copiesOfALoneStore(t, "beta", "nightly")
+		for _, s := range r.origins {
+			s.start()
 		}
-	}
+		for _, s := range r.origins {
+			eventually(t, "it says why", func() bool { return strings.Contains(fmt.Sprint(s.farm.Status().Problem), "changed apart") })
+		}
+		_, err := r.gives("latest")
+		wantRetry(t, err)
+		r.stop()
+		for i, tag := range []string{"latest", "beta"} {
+			s := r.origins[i]
+			s.peers = nil
+			s.start()
+			if image, _ := s.catalog.LookUp(tag); image.Name != []string{"rc1", "rc2"}[i] {
+				t.Errorf("%s is now %q", tag, image.Name)
+			}
+		}
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 )
 
@@ -17,7 +18,7 @@ func (s *site) awaitMissing(hosts int) {
 }
 
 func TestEveryOriginMissesAHostUntilItIsForgottenByItsID(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		r.publish("rc", tinyImage)
 		for number := range 2 { // the second comes long after the origins' first look
@@ -36,7 +37,7 @@ func TestEveryOriginMissesAHostUntilItIsForgottenByItsID(t *testing.T) {
 }
 
 func TestAnOriginThatNeverMetADrainedHostDoesNotMissIt(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		h := r.joined(0, r.origins[0])
 		h.drained.Store(true)
@@ -56,7 +57,7 @@ func TestAnOriginThatNeverMetADrainedHostDoesNotMissIt(t *testing.T) {
 }
 
 func TestAnOriginThatMissedTheEndOfADrainMissesTheHost(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		away, stayed := r.origins[0], r.origins[1]
 		h := r.joined(0, stayed)
@@ -72,7 +73,7 @@ func TestAnOriginThatMissedTheEndOfADrainMissesTheHost(t *testing.T) {
 }
 
 func TestAnOriginFollowsTheDrainsOfAHostThatWasInstalledAnew(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		near, far := r.origins[0], r.origins[1]
 		old := r.joined(0, near)
@@ -88,7 +89,7 @@ func TestAnOriginFollowsTheDrainsOfAHostThatWasInstalledAnew(t *testing.T) {
 }
 
 func TestAnOriginThatHasLostAnotherHasAProblemButIsReady(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		r.publish("rc", tinyImage)
 		lone, lost := r.origins[0], r.origins[1]
@@ -101,7 +102,7 @@ func TestAnOriginThatHasLostAnotherHasAProblemButIsReady(t *testing.T) {
 }
 
 func TestAWitnessMissesNoHost(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newFarm(t, 2, 1)
 		for number := range 2 { // by the second, the witness has had as many looks as the origins needed for the first
 			r.joined(number, r.origins[0]).leave()

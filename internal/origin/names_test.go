@@ -16,6 +16,7 @@ import (
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/internal/upload"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 	"swarmboot/test/slow"
 )
@@ -91,7 +92,7 @@ func (r *rig) commitUntil(ctx context.Context, name string, image []byte) error 
 }
 
 func TestAReleaseIntoAnEmptyStoreIsTheNewest(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		for i, name := range []string{"rc1", "rc2", "rc3"} {
 			r.publish(name, numbered(i))
@@ -109,7 +110,7 @@ func TestAReleaseIntoAnEmptyStoreIsTheNewest(t *testing.T) {
 }
 
 func TestPublishingIntoAStoreObeysItsCatalogue(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		s, first := r.origins[0], r.publish("rc1", numbered(1))
 		must.Pass(t, r.tagLatest("rc1", 0))
@@ -127,7 +128,7 @@ func TestPublishingIntoAStoreObeysItsCatalogue(t *testing.T) {
 }
 
 func TestAStoreDoesNotReuseAFreedImagesNumber(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		r.publish("rc1", numbered(1))
 		freed := r.publish("rc2", numbered(2))
@@ -141,7 +142,7 @@ func TestAStoreDoesNotReuseAFreedImagesNumber(t *testing.T) {
 }
 
 func TestANameOutlastsItsRecord(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		for _, served := range []bool{true, false} {
 			r := newRig(t, 1)
 			s := r.origins[0]
@@ -164,7 +165,7 @@ func TestANameOutlastsItsRecord(t *testing.T) {
 }
 
 func TestAnRmThatFailsHasNoEffectLater(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		s := r.origins[0]
 		r.publish("rc", numbered(1))
@@ -180,7 +181,7 @@ func TestAnRmThatFailsHasNoEffectLater(t *testing.T) {
 }
 
 func TestGCWorksOnABackupWhoseTombstonesAreOlderThanItsCatalogue(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		s := r.origins[0]
 		r.publish("rc1", numbered(1))
@@ -197,7 +198,7 @@ func TestGCWorksOnABackupWhoseTombstonesAreOlderThanItsCatalogue(t *testing.T) {
 }
 
 func TestOriginsFinishAPublishThatBrokeOffAfterItsName(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		mendFirst, mendSecond := r.origins[0].failOn(writesRecord), r.origins[1].failOn(writesRecord)
 		_, _, err := uploadToAll(t.Context(), r.client(keys.Publisher), "rc", numbered(1))
@@ -217,7 +218,7 @@ func TestOriginsFinishAPublishThatBrokeOffAfterItsName(t *testing.T) {
 }
 
 func TestNobodyAttachesACommitThatFailed(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		slow.Test(t)
 		r := newRig(t, 2)
 		r.publish("rc", numbered(1))
@@ -247,7 +248,7 @@ func TestNobodyAttachesACommitThatFailed(t *testing.T) {
 }
 
 func TestKeepLastSparesWhatACutOffHostMayHaveAttached(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		slow.Test(t)
 		r := newRig(t, 2)
 		r.publish("rc1", numbered(1))
@@ -281,35 +282,36 @@ func TestALoneOriginThatMayHaveLostItsTagsRemovesNothing(t *testing.T) {
 		}, "--lost-history"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			r := newRig(t, 1)
-			s := r.origins[0]
-			r.publishTagged("rc", numbered(1), "latest")
-			eventually(t, "the folder is marked", func() bool { return catalog.Marked(s.disk, s.dir) })
-			s.stop()
-			must.Pass(t, c.lose(s.disk), s.disk.Remove("/store/log-copy/state.json"))
-			if _, _, err := s.folder().Check(nil); err == nil {
-				t.Error("verify would pass")
-			}
-			s.start()
-			_, lookUp := r.gives("latest")
-			_, _, reuse := uploadToAll(t.Context(), r.client(keys.Publisher), "latest", numbered(2))
-			for _, err := range []error{lookUp, reuse, r.remove("rc"), s.Ready()} {
-				wantWords(t, err, c.want)
-			}
-			must.Pass(t, r.joined(0).attach(t.Context(), "rc"))
+			bubble.Test(t, func(t *testing.T) {
+				r := newRig(t, 1)
+				s := r.origins[0]
+				r.publishTagged("rc", numbered(1), "latest")
+				eventually(t, "the folder is marked", func() bool { return catalog.Marked(s.disk, s.dir) })
+				s.stop()
+				must.Pass(t, c.lose(s.disk), s.disk.Remove("/store/log-copy/state.json"))
+				if _, _, err := s.folder().Check(nil); err == nil {
+					t.Error("verify would pass")
+				}
+				s.start()
+				_, lookUp := r.gives("latest")
+				_, _, reuse := uploadToAll(t.Context(), r.client(keys.Publisher), "latest", numbered(2))
+				for _, err := range []error{lookUp, reuse, r.remove("rc"), s.Ready()} {
+					wantWords(t, err, c.want)
+				}
+				must.Pass(t, r.joined(0).attach(t.Context(), "rc"))
 
-			s.stop() // with no backup, the way out is to begin the log again from the store
-			_, _ = s.disk.Remove("/store/log.json"), s.disk.Remove("/store/state.json")
-			r.start()
-			must.Pass(t, r.client(keys.Publisher).Pardon(t.Context()), r.tagLatest("rc", 0))
-			r.wantTag("latest", "rc")
+				s.stop() // with no backup, the way out is to begin the log again from the store
+				_, _ = s.disk.Remove("/store/log.json"), s.disk.Remove("/store/state.json")
+				r.start()
+				must.Pass(t, r.client(keys.Publisher).Pardon(t.Context()), r.tagLatest("rc", 0))
+				r.wantTag("latest", "rc")
+			})
 		})
 	}
 }
 
 func TestALostLogHidesNoCommit(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		must.Pass(t, r.commit("kept", numbered(1)))
 		r.collect(originclient.Retention{}) // by then the folders are marked

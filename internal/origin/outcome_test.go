@@ -17,6 +17,7 @@ import (
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 	"swarmboot/test/slow"
 )
@@ -60,11 +61,12 @@ func eitherOfAPair(t *testing.T, test func(t *testing.T, r *rig, lost *site)) {
 	t.Parallel()
 	for name, leads := range map[string]bool{"the leader": true, "the follower": false} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			r := newRig(t, 2)
-			r.publishTagged("rc", numbered(1), "latest")
-			leader := r.leader()
-			test(t, r, r.origins[slices.IndexFunc(r.origins, func(s *site) bool { return (s == leader) == leads })])
+			bubble.Test(t, func(t *testing.T) {
+				r := newRig(t, 2)
+				r.publishTagged("rc", numbered(1), "latest")
+				leader := r.leader()
+				test(t, r, r.origins[slices.IndexFunc(r.origins, func(s *site) bool { return (s == leader) == leads })])
+			})
 		})
 	}
 }
@@ -131,7 +133,7 @@ func TestAnImageIsNotTaggedWhileItsRemovalIsInDoubt(t *testing.T) {
 }
 
 func TestARepeatOfACommandGetsItsFirstOutcomeAndALateOneIsVoid(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		r.publish("rc1", numbered(1))
 		r.publish("rc2", numbered(2))
@@ -156,7 +158,7 @@ func TestARepeatOfACommandGetsItsFirstOutcomeAndALateOneIsVoid(t *testing.T) {
 }
 
 func TestAPublishMovesAllItsTagsInOneEntryOrNone(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		s := r.origins[0]
 		r.publishTagged("rc1", numbered(1), "latest")
@@ -186,7 +188,7 @@ func TestAPublishMovesAllItsTagsInOneEntryOrNone(t *testing.T) {
 
 // The name is bound before any origin has written the image's record, and the tag moves afterwards.
 func TestATagIsAttachedWhileItsPublishEnds(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		r.publishTagged("rc1", numbered(1), "latest")
 		h := r.joined(0)

@@ -12,11 +12,12 @@ import (
 	"swarmboot/internal/origin/fleet"
 	"swarmboot/internal/origin/serve"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 )
 
 func TestAPardonWaitsForTheHostsRevocations(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := newRig(t, 2).origins[0]
 		ctx := serve.WithCaller(t.Context(), serve.Caller{Holder: keys.Holder{Role: keys.Publisher}})
 		pardon := func(ctx context.Context, id string) error {

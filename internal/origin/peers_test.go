@@ -5,11 +5,12 @@ import (
 
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 )
 
 func TestAMemberThatLosesItsConnectionsStillTakesChanges(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		r.publish("rc", tinyImage)
 		r.origins[1].gate.budget.Store(1) // it hangs up as the next request arrives

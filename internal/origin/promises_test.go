@@ -14,6 +14,7 @@ import (
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/upload"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 )
 
@@ -31,7 +32,7 @@ func (r *rig) publishAs(options upload.Options) error {
 }
 
 func TestNoTagMovesToAnImageThatNoOriginCanRecord(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		for _, staged := range []bool{false, true} {
 			r := newRig(t, 1)
 			r.publishTagged("rc1", firstRelease, "latest")
@@ -49,20 +50,21 @@ func TestNoTagMovesToAnImageThatNoOriginCanRecord(t *testing.T) {
 }
 
 func TestRotOnEveryOriginSpendsNoName(t *testing.T) {
-	t.Parallel()
-	r := rigOnRealDisks(t, 2)
-	r.publishTagged("rc1", firstRelease, "latest")
-	r.spoil(firstRelease[:512<<10])
-	err := r.publishInStages(0, func(func()) { t.Error("it is called bootable") })
-	if _, unbound := r.origins[0].catalog.Image("rc2"); !errors.Is(err, store.ErrIncomplete) || !errors.Is(unbound, store.ErrNotFound) {
-		t.Errorf("the publish gives %v, and the name %v", err, unbound)
-	}
-	must.Pass(t, r.publishInStages(0, func(func()) {}))
-	r.awaitSafe()
+	bubble.Test(t, func(t *testing.T) {
+		r := rigOnRealDisks(t, 2)
+		r.publishTagged("rc1", firstRelease, "latest")
+		r.spoil(firstRelease[:512<<10])
+		err := r.publishInStages(0, func(func()) { t.Error("it is called bootable") })
+		if _, unbound := r.origins[0].catalog.Image("rc2"); !errors.Is(err, store.ErrIncomplete) || !errors.Is(unbound, store.ErrNotFound) {
+			t.Errorf("the publish gives %v, and the name %v", err, unbound)
+		}
+		must.Pass(t, r.publishInStages(0, func(func()) {}))
+		r.awaitSafe()
+	})
 }
 
 func TestTheLogHasTheTagsOfAReleaseThatWaitsForWarmHosts(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		for _, staged := range []bool{false, true} {
 			r := newRig(t, 1)
 			r.publishTagged("rc1", firstRelease, "latest")
@@ -77,7 +79,7 @@ func TestTheLogHasTheTagsOfAReleaseThatWaitsForWarmHosts(t *testing.T) {
 }
 
 func TestATagCountsOnlyTheOriginsThatHoldItsImage(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		client, tagging := r.client(keys.Publisher), catalog.Tagging{Tag: "latest", Image: catalog.Ref{Name: "rc1"}}
 		r.origins[1].failOn(writesRecord)
@@ -96,7 +98,7 @@ func TestATagCountsOnlyTheOriginsThatHoldItsImage(t *testing.T) {
 }
 
 func TestOnlyAnAcknowledgedRollbackLetsAPlainOneFollow(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		client, back := r.client(keys.Publisher), catalog.Tagging{Tag: "latest", Back: true}
 		r.publishTagged("rc1", numbered(1), "latest")

@@ -16,6 +16,7 @@ import (
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/internal/upload"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 	"swarmboot/test/slow"
 )
@@ -27,7 +28,7 @@ func (s *site) seed(name string, image []byte) store.Record {
 }
 
 func TestAPublishIntoAMembersStoreGoesThroughTheLog(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newFarm(t, 2, 1)
 		s := r.origins[1]
 		r.publishTagged("rc", numbered(1), "latest")
@@ -53,7 +54,7 @@ func TestAPublishIntoAMembersStoreGoesThroughTheLog(t *testing.T) {
 }
 
 func TestAPublishIntoAStoreWhoseFarmIsOutOfReachIsRefused(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		s := r.origins[0]
 		r.publish("rc", numbered(1))
@@ -74,7 +75,7 @@ func TestAPublishIntoAStoreWhoseFarmIsOutOfReachIsRefused(t *testing.T) {
 }
 
 func TestAPublishIntoAStoreWithNoMajorityIsUnknownAndARepeatSettlesIt(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		slow.Test(t)
 		r := newRig(t, 2)
 		s := r.origins[0]
@@ -92,7 +93,7 @@ func TestAPublishIntoAStoreWithNoMajorityIsUnknownAndARepeatSettlesIt(t *testing
 }
 
 func TestALoneOriginGivesAProposalAtOnce(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		h := r.joined(0)
 		r.origins[0].publishLocally("rc", numbered(1))
@@ -104,7 +105,7 @@ func TestALoneOriginGivesAProposalAtOnce(t *testing.T) {
 }
 
 func TestAProposalThatConflictsIsSetAside(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		r.publishTagged("rc", numbered(1), "latest")
 		r.publishAndRemove("removed")
@@ -142,7 +143,7 @@ func TestAProposalThatConflictsIsSetAside(t *testing.T) {
 }
 
 func TestANameThatFoundersHaveForDifferentBytesKeepsNeither(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := planFarm(t, 2, 0)
 		records := []store.Record{r.origins[0].seed("rc", numbered(1)), r.origins[1].seed("rc", numbered(2))}
 		r.start()
@@ -157,7 +158,7 @@ func TestANameThatFoundersHaveForDifferentBytesKeepsNeither(t *testing.T) {
 }
 
 func TestACommitIntoAStoreIsWithdrawnIfItsSyncFails(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		s, record := r.origins[0], r.publish("rc", numbered(1))
 		s.stop()

@@ -11,6 +11,7 @@ import (
 	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 	"swarmboot/test/slow"
 )
@@ -34,43 +35,44 @@ func TestABackupFromBeforeARebuildChangesNothing(t *testing.T) {
 	t.Parallel()
 	for name, files := range map[string][]string{"with its log": nil, "from before there were logs": {"log.json", "state.json", "catalog.json"}} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			r, ctx := newRig(t, 2), t.Context()
-			old, sound := r.origins[0], r.origins[1]
-			r.publishAndRemove("rc")
-			r.publish("only-old", tinyImage)
-			r.collect(originclient.Retention{}) // by then the folders are marked
-			backup := old.backup()
-			for _, file := range files {
-				must.Pass(t, backup.Remove("/store/"+file))
-			}
-			r.rebuild()
-			rc, h := r.publish("rc", randomImage(1, 4096)), r.joined(0)
-			eventually(t, "the host hears of its farm", func() bool { return h.identity.State().Farm != "" })
-			old.startOn(backup)
-
-			eventually(t, "it says why", func() bool { return strings.Contains(fmt.Sprint(old.Health().Problems), "of another farm") })
-			_, _, err := uploadToAll(ctx, r.client(keys.Publisher), "next", tinyImage)
-			wantWords(t, err, "of another farm")
-			for _, h := range []*host{h, r.joined(1)} {
-				eventually(t, "the host is of the new farm", func() bool { return h.identity.State().Farm == sound.catalog.Farm() })
-				if err := h.attach(ctx, "rc"); err != nil || h.vms[0].Digest != rc.Digest {
-					t.Fatalf("a host attached %+v (%v)", h.vms, err)
+			bubble.Test(t, func(t *testing.T) {
+				r, ctx := newRig(t, 2), t.Context()
+				old, sound := r.origins[0], r.origins[1]
+				r.publishAndRemove("rc")
+				r.publish("only-old", tinyImage)
+				r.collect(originclient.Retention{}) // by then the folders are marked
+				backup := old.backup()
+				for _, file := range files {
+					must.Pass(t, backup.Remove("/store/"+file))
 				}
-			}
-			all, err := r.client(keys.Publisher).List(ctx)
-			if wantWords(t, err, "of another farm"); len(all.Images) != 1 || all.Images[0].Digest != rc.Digest || !sound.has("rc") || !old.has("only-old") {
-				t.Errorf("the farm has %+v, and the old origin %+v", all.Images, old.Images())
-			}
+				r.rebuild()
+				rc, h := r.publish("rc", randomImage(1, 4096)), r.joined(0)
+				eventually(t, "the host hears of its farm", func() bool { return h.identity.State().Farm != "" })
+				old.startOn(backup)
 
-			old.startOn(crashfs.New(3))
-			eventually(t, "an empty folder cures it", func() bool { return old.has("rc") && len(sound.Health().Problems) == 0 })
+				eventually(t, "it says why", func() bool { return strings.Contains(fmt.Sprint(old.Health().Problems), "of another farm") })
+				_, _, err := uploadToAll(ctx, r.client(keys.Publisher), "next", tinyImage)
+				wantWords(t, err, "of another farm")
+				for _, h := range []*host{h, r.joined(1)} {
+					eventually(t, "the host is of the new farm", func() bool { return h.identity.State().Farm == sound.catalog.Farm() })
+					if err := h.attach(ctx, "rc"); err != nil || h.vms[0].Digest != rc.Digest {
+						t.Fatalf("a host attached %+v (%v)", h.vms, err)
+					}
+				}
+				all, err := r.client(keys.Publisher).List(ctx)
+				if wantWords(t, err, "of another farm"); len(all.Images) != 1 || all.Images[0].Digest != rc.Digest || !sound.has("rc") || !old.has("only-old") {
+					t.Errorf("the farm has %+v, and the old origin %+v", all.Images, old.Images())
+				}
+
+				old.startOn(crashfs.New(3))
+				eventually(t, "an empty folder cures it", func() bool { return old.has("rc") && len(sound.Health().Problems) == 0 })
+			})
 		})
 	}
 }
 
 func TestAHostThatRunsThroughARebuildJoinsTheNewFarm(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		for _, origins := range []int{1, 2} {
 			r, ctx := newRig(t, origins), t.Context()
 			h := r.joined(0)
@@ -95,7 +97,7 @@ func TestAHostThatRunsThroughARebuildJoinsTheNewFarm(t *testing.T) {
 }
 
 func TestAnOriginThatStartsAFarmOfItsOwnGetsNoHosts(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r, ctx := newRig(t, 2), t.Context()
 		r.publish("rc", tinyImage)
 		disk := crashfs.New(1)
@@ -117,7 +119,7 @@ func TestAnOriginThatStartsAFarmOfItsOwnGetsNoHosts(t *testing.T) {
 }
 
 func TestOriginsThatAreSeededApartAreOneFarm(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := planFarm(t, 2, 0)
 		for i, s := range r.origins {
 			s.seed("both", tinyImage)
@@ -131,7 +133,7 @@ func TestOriginsThatAreSeededApartAreOneFarm(t *testing.T) {
 }
 
 func TestTheCheckFailsWhileAHostLacksAnOrigin(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		r.publish("rc", tinyImage)
 		client := r.client(keys.Publisher)
@@ -154,7 +156,7 @@ func TestTheCheckFailsWhileAHostLacksAnOrigin(t *testing.T) {
 }
 
 func TestANewHostTakesNoRemovalFromAStoreThatMayBeFromBeforeARebuild(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		r.publishAndRemove("rc")
 		r.publish("only-old", tinyImage)

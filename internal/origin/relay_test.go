@@ -19,11 +19,12 @@ import (
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/internal/swarm/grid"
 	"swarmboot/internal/upload"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 )
 
 func TestThreeOriginsStoreOnceWhatThePublisherSendsOnce(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r, image := newRig(t, 3), randomImage(1, 5<<20)
 		most := int64(len(image)) * 101 / 100
 		_, sent, err := uploadToAll(t.Context(), r.client(keys.Publisher), "rc", image)
@@ -40,7 +41,7 @@ func TestThreeOriginsStoreOnceWhatThePublisherSendsOnce(t *testing.T) {
 }
 
 func TestACutRelayBindsNoNameAndCanBeRepeated(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r, image := newRig(t, 2), randomImage(1, 3<<20)
 		client := r.client(keys.Publisher)
 		r.origins[1].gate.budget.Store(1 << 20)
@@ -59,7 +60,7 @@ func TestACutRelayBindsNoNameAndCanBeRepeated(t *testing.T) {
 
 // A tiny image is one batch, so whichever origin's disk is full, one of the two runs has it behind the relay.
 func TestARelayReportsItsPeersFullDisk(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		for full := range 2 {
 			r := newRig(t, 2)
 			r.publish("introduces-the-origins", tinyImage)
@@ -83,7 +84,7 @@ func TestARelayReportsItsPeersFullDisk(t *testing.T) {
 
 // The peer sees only an origin as its caller, so the relay must judge the audience.
 func TestARelayShowsHostsOnlyWhatItsCallerMayShow(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		r.publish("introduces-the-origins", tinyImage)
 		ctx, leave := context.WithCancel(t.Context())

@@ -16,6 +16,7 @@ import (
 	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 	"swarmboot/test/slow"
 )
@@ -44,7 +45,7 @@ func wantWords(t *testing.T, err error, want string) {
 }
 
 func TestResolve(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		record := r.origins[1].publishLocally("rc", randomImage(1, 1<<20))
 		h := r.joined(0)
@@ -71,7 +72,7 @@ func TestResolve(t *testing.T) {
 }
 
 func TestManyResolveAtOnce(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		r.publish("rc", randomImage(1, 1<<20))
 		h := r.joined(0)
@@ -85,42 +86,44 @@ func TestManyResolveAtOnce(t *testing.T) {
 
 func TestSilentOriginHoldsUpNeitherResolveNorHandIn(t *testing.T) {
 	slow.Test(t)
-	t.Parallel()
-	r := newRig(t, 2)
-	record := r.publish("rc", randomImage(1, 1<<20))
-	h := r.joined(0)
-	r.origins[0].gate.paused.Store(true)
-	must.Pass(t, h.HandIn(t.Context(), record.Digest, "boot", someBoot))
-	r.origins[1].restart()
-	eventually(t, "the plan of the boot handed in", func() bool {
-		image, err := h.Resolve(t.Context(), catalog.Ref{Name: "rc"})
-		if err != nil || image.Plan == (piece.Ref{}) {
-			return false
-		}
-		_, err = r.origins[1].replica.Read(image.Plan.Name)
-		must.Pass(t, err)
-		return true
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t, 2)
+		record := r.publish("rc", randomImage(1, 1<<20))
+		h := r.joined(0)
+		r.origins[0].gate.pause()
+		must.Pass(t, h.HandIn(t.Context(), record.Digest, "boot", someBoot))
+		r.origins[1].restart()
+		eventually(t, "the plan of the boot handed in", func() bool {
+			image, err := h.Resolve(t.Context(), catalog.Ref{Name: "rc"})
+			if err != nil || image.Plan == (piece.Ref{}) {
+				return false
+			}
+			_, err = r.origins[1].replica.Read(image.Plan.Name)
+			must.Pass(t, err)
+			return true
+		})
+		r.origins[0].stop()
+		r.origins[1].stop()
+		wantRetry(t, h.HandIn(t.Context(), record.Digest, "boot", someBoot))
 	})
-	r.origins[0].stop()
-	r.origins[1].stop()
-	wantRetry(t, h.HandIn(t.Context(), record.Digest, "boot", someBoot))
 }
 
 func TestSilentOriginDoesNotHideARemoval(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 2)
-	r.publish("rc", tinyImage)
-	_, err := r.client(keys.Publisher).Remove(t.Context(), []string{"rc"})
-	must.Pass(t, err)
-	r.origins[0].gate.paused.Store(true)
-	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second) // before the silent one's call fails
-	defer cancel()
-	_, err = r.client(keys.Node).Resolve(ctx, catalog.Ref{Name: "rc"})
-	wantError(t, err, originapi.ErrRemoved)
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t, 2)
+		r.publish("rc", tinyImage)
+		_, err := r.client(keys.Publisher).Remove(t.Context(), []string{"rc"})
+		must.Pass(t, err)
+		r.origins[0].gate.pause()
+		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second) // before the silent one's call fails
+		defer cancel()
+		_, err = r.client(keys.Node).Resolve(ctx, catalog.Ref{Name: "rc"})
+		wantError(t, err, originapi.ErrRemoved)
+	})
 }
 
 func TestAnAnnouncedImageHasItsInheritedPlanReady(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		data := randomImage(1, 1<<20)
 		parent, h := r.publish("rc1", data), r.joined(0)
@@ -140,7 +143,7 @@ func TestAnAnnouncedImageHasItsInheritedPlanReady(t *testing.T) {
 }
 
 func TestWrongKeyIsNamed(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		stranger, err := keys.Generate()
 		must.Pass(t, err)

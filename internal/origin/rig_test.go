@@ -4,17 +4,13 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"flag"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -34,46 +30,24 @@ import (
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/origin/raftlog"
-	netgate "swarmboot/internal/platform/gate"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/network"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/internal/swarm/grid"
 	"swarmboot/internal/upload"
 	"swarmboot/test/loopback"
-	"swarmboot/test/memnet"
 	"swarmboot/test/must"
 	"swarmboot/test/poll"
 )
 
-// The tests mostly wait for the origins' timers, so more of them run at once than a small machine has cores.
-func TestMain(m *testing.M) {
-	must.Do(flag.Set("test.parallel", strconv.Itoa(max(8, 3*runtime.GOMAXPROCS(0)))))
-	netgate.Connect = memnet.Dial
-	goleak.VerifyTestMain(m)
-}
-
-// inBubble runs a test on a clock that moves only while every goroutine waits, so a busy machine cannot make it late.
-// Pooled zstd coders hold channels, which must not pass from one bubble to another. So each test gets a process of its own.
-func inBubble(t *testing.T, test func(*testing.T)) {
-	const marker = "ORIGIN_TEST_IN_BUBBLE"
-	if os.Getenv(marker) != "" {
-		synctest.Test(t, test)
-		return
-	}
-	t.Parallel()
-	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.timeout=20m")
-	child.Env = append(os.Environ(), marker+"=1")
-	if out, err := child.CombinedOutput(); err != nil {
-		t.Errorf("%v\n%s", err, out)
-	}
-}
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 var quiet = slog.New(slog.DiscardHandler)
 
 var eventually = poll.Wait{Limit: time.Minute, Every: 5 * time.Millisecond}.Until
 
-// rig is a farm of origins on loopback, each with an in-memory disk that can lose power.
+// rig is a farm of origins, each with an in-memory disk that can lose power.
 type rig struct {
 	t         testing.TB
 	ring      *keys.Ring
@@ -128,7 +102,7 @@ func planFarm(t testing.TB, origins, witnesses int) *rig {
 
 // add gives a further member an address and an empty disk.
 func (r *rig) add(witness bool) *site {
-	spare := must.Get(memnet.Listen("tcp", loopback.Own()))
+	spare := must.Get(network.Listen("tcp", loopback.Own()))
 	must.Do(spare.Close())
 	s := &site{rig: r, addr: spare.Addr().String(), disk: crashfs.New(1), dir: "/store", witness: witness}
 	if witness {
@@ -218,7 +192,7 @@ func (r *rig) restore(disks []vfs.FS) {
 }
 
 func (s *site) start() {
-	listener, err := memnet.Listen("tcp", s.addr)
+	listener, err := network.Listen("tcp", s.addr)
 	must.Pass(s.rig.t, err)
 	s.addr = listener.Addr().String()
 	s.Origin, err = Start(Config{Store: s.dir, Listener: gatedListener{listener, &s.gate}, Keys: s.rig.ring,
@@ -533,6 +507,9 @@ type gate struct {
 	strandings atomic.Int64
 }
 
+// pause and strand let the handshakes end first. One that stood still would hold a mutex that the server waits for, which stops the clock.
+func (g *gate) pause()  { synctest.Wait(); g.paused.Store(true) }
+func (g *gate) strand() { synctest.Wait(); g.strandings.Add(1) }
 func (g *gate) resume() { g.paused.Store(false) }
 
 type gatedListener struct {
@@ -542,6 +519,9 @@ type gatedListener struct {
 
 func (l gatedListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
+	for err == nil && l.gate.paused.Load() { // as in a paused process's backlog
+		time.Sleep(5 * time.Millisecond)
+	}
 	return &gatedConn{Conn: conn, gate: l.gate, born: l.gate.strandings.Load()}, err
 }
 

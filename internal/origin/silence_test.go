@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 )
 
@@ -26,7 +27,7 @@ func TestUptimeLeavesOutPausesAndCuts(t *testing.T) {
 }
 
 func TestAHostThatOnlyOneOriginHeardOutlastsItsPowerCut(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		record, lone := r.publish("rc", tinyImage), r.origins[1]
 		r.origins[0].stop()

@@ -16,6 +16,7 @@ import (
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/upload"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 )
 
@@ -69,7 +70,7 @@ func expectUnknown(t *testing.T, err error) {
 }
 
 func TestANameAttachesBeforeItsTagMoves(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		r.publishTagged("rc1", firstRelease, "latest")
 		h := r.joined(0)
@@ -84,7 +85,7 @@ func TestANameAttachesBeforeItsTagMoves(t *testing.T) {
 }
 
 func TestABootableImageThatWasNotEarlyIsOwed(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		r.publishTagged("rc1", firstRelease, "latest")
 		owed := false
@@ -99,16 +100,17 @@ func TestABootableImageThatWasNotEarlyIsOwed(t *testing.T) {
 }
 
 func TestTheOriginsFinishForAKilledPublisherAndMendRot(t *testing.T) {
-	t.Parallel()
-	r := rigOnRealDisks(t, 2)
-	r.publishTagged("rc1", firstRelease, "latest")
-	r.origins[1].rot()
-	expectUnknown(t, r.publishInStages(0, func(kill func()) { kill() }))
-	r.awaitSafe()
+	bubble.Test(t, func(t *testing.T) {
+		r := rigOnRealDisks(t, 2)
+		r.publishTagged("rc1", firstRelease, "latest")
+		r.origins[1].rot()
+		expectUnknown(t, r.publishInStages(0, func(kill func()) { kill() }))
+		r.awaitSafe()
+	})
 }
 
 func TestAnImageIsNotSafeWhileACountedOriginIsDown(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newFarm(t, 2, 1)
 		r.publishTagged("rc1", firstRelease, "latest")
 		expectUnknown(t, r.publishInStages(0, func(func()) { r.origins[1].stop() }))
@@ -122,7 +124,7 @@ func TestAnImageIsNotSafeWhileACountedOriginIsDown(t *testing.T) {
 }
 
 func TestMinOriginsDoesWithoutAnOriginThatDiesBetweenTheStages(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		for _, killed := range []bool{false, true} {
 			r := newFarm(t, 2, 1)
 			r.publishTagged("rc1", firstRelease, "latest")
@@ -152,43 +154,45 @@ func (u trustingUpload) Find(contents ...store.Content) []store.Found {
 }
 
 func TestAnEarlyUploadBringsWhatHasRottedOnEveryOrigin(t *testing.T) {
-	t.Parallel()
-	r := rigOnRealDisks(t, 2)
-	r.publishTagged("rc1", firstRelease, "latest")
-	r.spoil(firstRelease[:512<<10])
-	must.Pass(t, r.publishAs(upload.Options{Name: "rc2", RereadLater: true, Early: true}))
-	r.awaitSafe()
+	bubble.Test(t, func(t *testing.T) {
+		r := rigOnRealDisks(t, 2)
+		r.publishTagged("rc1", firstRelease, "latest")
+		r.spoil(firstRelease[:512<<10])
+		must.Pass(t, r.publishAs(upload.Options{Name: "rc2", RereadLater: true, Early: true}))
+		r.awaitSafe()
+	})
 }
 
 func TestRotOnEveryOriginKeepsAnImageFromBeingSafe(t *testing.T) {
-	t.Parallel()
-	r := rigOnRealDisks(t, 2)
-	r.publishTagged("rc1", firstRelease, "latest")
-	r.spoil(firstRelease[:512<<10])
-	// The early publisher of 0.5.0 takes the origins' word for the pieces that they hold. Any other would not bind the name.
-	finder := must.Get(upload.Start(t.Context(), r.client(keys.Publisher), upload.Options{Name: "rc2", RereadLater: true}))
-	_, err := publish.Run(t.Context(), publish.Config{Stream: bytes.NewReader(nextRelease(firstRelease)), Name: "rc2",
-		To: func(ctx context.Context) (publish.Destination, error) {
-			u := must.Get(upload.Start(ctx, r.client(keys.Publisher), upload.Options{Name: "rc2", Early: true}))
-			u.PlanTags([]string{"latest"})
-			return trustingUpload{u, finder}, nil
-		}})
-	finder.Close()
-	if expectUnknown(t, err); !errors.Is(err, store.ErrIncomplete) {
-		t.Errorf("the publish gives %v", err)
-	}
-	for _, s := range r.origins {
-		if err := s.uploads.Finish(must.Get(s.catalog.Image("rc2"))); !errors.Is(err, store.ErrIncomplete) {
-			t.Errorf("an origin's own try gives %v", err)
+	bubble.Test(t, func(t *testing.T) {
+		r := rigOnRealDisks(t, 2)
+		r.publishTagged("rc1", firstRelease, "latest")
+		r.spoil(firstRelease[:512<<10])
+		// The early publisher of 0.5.0 takes the origins' word for the pieces that they hold. Any other would not bind the name.
+		finder := must.Get(upload.Start(t.Context(), r.client(keys.Publisher), upload.Options{Name: "rc2", RereadLater: true}))
+		_, err := publish.Run(t.Context(), publish.Config{Stream: bytes.NewReader(nextRelease(firstRelease)), Name: "rc2",
+			To: func(ctx context.Context) (publish.Destination, error) {
+				u := must.Get(upload.Start(ctx, r.client(keys.Publisher), upload.Options{Name: "rc2", Early: true}))
+				u.PlanTags([]string{"latest"})
+				return trustingUpload{u, finder}, nil
+			}})
+		finder.Close()
+		if expectUnknown(t, err); !errors.Is(err, store.ErrIncomplete) {
+			t.Errorf("the publish gives %v", err)
 		}
-	}
-	r.expectOnlyBootable()
-	must.Pass(t, r.publishInStages(0, func(func()) {}))
-	r.awaitSafe()
+		for _, s := range r.origins {
+			if err := s.uploads.Finish(must.Get(s.catalog.Image("rc2"))); !errors.Is(err, store.ErrIncomplete) {
+				t.Errorf("an origin's own try gives %v", err)
+			}
+		}
+		r.expectOnlyBootable()
+		must.Pass(t, r.publishInStages(0, func(func()) {}))
+		r.awaitSafe()
+	})
 }
 
 func TestARemovalBetweenTheStagesFailsThePublish(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		r.publishTagged("rc1", firstRelease, "latest")
 		err := r.publishInStages(0, func(func()) { r.origins[0].order(catalog.Command{Remove: &catalog.Removal{Names: []string{"rc2"}}}) })
@@ -199,7 +203,7 @@ func TestARemovalBetweenTheStagesFailsThePublish(t *testing.T) {
 }
 
 func TestGCBetweenTheStagesSparesTheReusedPieces(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		r.publish("rc1", firstRelease)
 		other := r.publish("other", randomImage(2, 1<<20))
@@ -214,7 +218,7 @@ func TestGCBetweenTheStagesSparesTheReusedPieces(t *testing.T) {
 }
 
 func TestOnlyALeaseThatHasRereadAnImageMakesItSafe(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		r.publishTagged("rc1", firstRelease, "latest")
 		must.Pass(t, r.publishInStages(0, func(func()) {
@@ -229,17 +233,18 @@ func TestOnlyALeaseThatHasRereadAnImageMakesItSafe(t *testing.T) {
 }
 
 func TestAnOriginsRereadingTakesItsTurnToYield(t *testing.T) {
-	t.Parallel()
-	const turn = 200 * time.Millisecond
-	r := newRig(t, 1)
-	s, record := r.origins[0], r.publish("rc", randomImage(1, 4<<20))
-	config := s.ingestConfig()
-	config.Guests = precedence.New(slowLoad(turn))
-	began := time.Now()
-	must.Pass(t, ingest.New(config).ReadWhole(record))
-	if took := time.Since(began); took < turn {
-		t.Errorf("the image was read in %v, without asking whether guests are waiting", took)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		const turn = 200 * time.Millisecond
+		r := newRig(t, 1)
+		s, record := r.origins[0], r.publish("rc", randomImage(1, 4<<20))
+		config := s.ingestConfig()
+		config.Guests = precedence.New(slowLoad(turn))
+		began := time.Now()
+		must.Pass(t, ingest.New(config).ReadWhole(record))
+		if took := time.Since(began); took < turn {
+			t.Errorf("the image was read in %v, without asking whether guests are waiting", took)
+		}
+	})
 }
 
 // slowLoad takes a while to say that no guest is waiting.

@@ -9,12 +9,13 @@ import (
 	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 	"swarmboot/test/slow"
 )
 
 func TestAnOriginThatKnowsNoOtherBindsOnlyOnceItsFarmHasHadTimeToCall(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 1)
 		record := r.publish("rc", tinyImage)
 		if waited := time.Since(r.origins[0].started); waited < fleet.ReturnTime {
@@ -25,7 +26,7 @@ func TestAnOriginThatKnowsNoOtherBindsOnlyOnceItsFarmHasHadTimeToCall(t *testing
 }
 
 func TestAnEmptyOriginWithNoPeersHeedsAHostOfSeveral(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		emptied, h := r.origins[0], r.joined(1)
 		r.publish("rc", tinyImage)
@@ -51,7 +52,7 @@ func TestAnEmptyOriginWithNoPeersHeedsAHostOfSeveral(t *testing.T) {
 }
 
 func TestAnEmptyOriginBeginsNoFarmBesideTheOneThatACommandNames(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		slow.Test(t)
 		r := newRig(t, 2)
 		emptied, other := r.origins[0], r.origins[1]

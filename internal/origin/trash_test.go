@@ -19,6 +19,7 @@ import (
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 	"swarmboot/test/slow"
 )
@@ -103,23 +104,24 @@ func TestWhichRestartsKeepALaterImageInTheTrash(t *testing.T) {
 		"every member's":        {2, 1, [][]int{{0, 1, 2}}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			r := newFarm(t, c.origins, c.witnesses)
-			r.publish("before", numbered(1))
-			for _, group := range c.together {
-				r.settle()
-				for _, i := range group {
-					r.members()[i].stop()
+			bubble.Test(t, func(t *testing.T) {
+				r := newFarm(t, c.origins, c.witnesses)
+				r.publish("before", numbered(1))
+				for _, group := range c.together {
+					r.settle()
+					for _, i := range group {
+						r.members()[i].stop()
+					}
+					r.start()
 				}
-				r.start()
-			}
-			after := r.publish("after", numbered(2))
-			must.Pass(t, r.remove("after"))
-			if c.counts {
-				r.wantOnlyTheGraceToKeep(after)
-			} else {
-				r.wantFreed(after)
-			}
+				after := r.publish("after", numbered(2))
+				must.Pass(t, r.remove("after"))
+				if c.counts {
+					r.wantOnlyTheGraceToKeep(after)
+				} else {
+					r.wantFreed(after)
+				}
+			})
 		})
 	}
 }
@@ -142,32 +144,33 @@ func TestWhichRestartsKeepAnImageInTheTrash(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			r, disk := newFarm(t, 2, 1), crashfs.New(1)
-			h := r.hostOn(disk, 0)
-			h.await(t, 1, 0)
-			r.awaitRow(h)
-			before := r.publish("before", numbered(1))
-			c.restart(r, h, disk)
-			r.settle()
-			after := r.publish("after", numbered(2))
-			eventually(t, "the hosts are up", func() bool {
-				return !slices.ContainsFunc(r.origins, func(s *site) bool { return s.fleet.CheckIns() == 0 })
+			bubble.Test(t, func(t *testing.T) {
+				r, disk := newFarm(t, 2, 1), crashfs.New(1)
+				h := r.hostOn(disk, 0)
+				h.await(t, 1, 0)
+				r.awaitRow(h)
+				before := r.publish("before", numbered(1))
+				c.restart(r, h, disk)
+				r.settle()
+				after := r.publish("after", numbered(2))
+				eventually(t, "the hosts are up", func() bool {
+					return !slices.ContainsFunc(r.origins, func(s *site) bool { return s.fleet.CheckIns() == 0 })
+				})
+				must.Pass(t, r.remove("after"))
+				r.wantFreed(after)
+				must.Pass(t, r.remove("before"))
+				if c.counts {
+					r.wantOnlyTheGraceToKeep(before)
+				} else {
+					r.wantFreed(before)
+				}
 			})
-			must.Pass(t, r.remove("after"))
-			r.wantFreed(after)
-			must.Pass(t, r.remove("before"))
-			if c.counts {
-				r.wantOnlyTheGraceToKeep(before)
-			} else {
-				r.wantFreed(before)
-			}
 		})
 	}
 }
 
 func TestTheGraceRunsOnlyWithTheFarmAndALaterRestartDoesNotRenewIt(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		slow.Test(t)
 		r := newRig(t, 1)
 		record := r.publish("rc", tinyImage)
@@ -206,28 +209,29 @@ func TestAHostThatOnlyALostOriginKnewKeepsItsImage(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			r, disk := newRig(t, 2), crashfs.New(1)
-			left, lost := r.origins[0], r.origins[1]
-			r.publish("first", numbered(1))
-			backup, record := lost.backup(), r.publish("rc", tinyImage)
-			left.stop()
-			h := r.hostOn(disk, 0)
-			must.Pass(t, h.attach(t.Context(), "rc"))
-			h.leave()
-			lost.stop()
-			goOn(r, lost, backup)
-			r.start()
-			r.awaitCopies("rc")
-			must.Pass(t, r.remove("rc"))
-			r.collect(originclient.Retention{})
-			r.wantData(record, true)
+			bubble.Test(t, func(t *testing.T) {
+				r, disk := newRig(t, 2), crashfs.New(1)
+				left, lost := r.origins[0], r.origins[1]
+				r.publish("first", numbered(1))
+				backup, record := lost.backup(), r.publish("rc", tinyImage)
+				left.stop()
+				h := r.hostOn(disk, 0)
+				must.Pass(t, h.attach(t.Context(), "rc"))
+				h.leave()
+				lost.stop()
+				goOn(r, lost, backup)
+				r.start()
+				r.awaitCopies("rc")
+				must.Pass(t, r.remove("rc"))
+				r.collect(originclient.Retention{})
+				r.wantData(record, true)
 
-			h = r.comeBack(h, disk) // its claim undoes the release
-			r.emptyTrash()
-			r.wantData(record, true)
-			h.detachAll()
-			r.wantOnlyTheGraceToKeep(record)
+				h = r.comeBack(h, disk) // its claim undoes the release
+				r.emptyTrash()
+				r.wantData(record, true)
+				h.detachAll()
+				r.wantOnlyTheGraceToKeep(record)
+			})
 		})
 	}
 }
@@ -236,22 +240,23 @@ func TestAHostThatABackupHidesKeepsItsImage(t *testing.T) {
 	t.Parallel()
 	for _, origins := range []int{1, 2} {
 		t.Run(fmt.Sprint(origins, " origins"), func(t *testing.T) {
-			t.Parallel()
-			r, disk := newRig(t, origins), crashfs.New(1)
-			r.publish("first", numbered(1))
-			h := r.hostOn(disk, 0)
-			must.Pass(t, h.attach(t.Context(), "first"))
-			r.origins[0].heard("first")
-			h.leave()
-			r.awaitAbsence()
-			record := r.publish("last", numbered(2))
-			backups := r.backup()
-			h = r.comeBack(h, disk)
-			must.Pass(t, h.attach(t.Context(), "last"))
-			h.leave()
-			r.restore(backups)
-			must.Pass(t, r.remove("last"))
-			r.wantHeld(record)
+			bubble.Test(t, func(t *testing.T) {
+				r, disk := newRig(t, origins), crashfs.New(1)
+				r.publish("first", numbered(1))
+				h := r.hostOn(disk, 0)
+				must.Pass(t, h.attach(t.Context(), "first"))
+				r.origins[0].heard("first")
+				h.leave()
+				r.awaitAbsence()
+				record := r.publish("last", numbered(2))
+				backups := r.backup()
+				h = r.comeBack(h, disk)
+				must.Pass(t, h.attach(t.Context(), "last"))
+				h.leave()
+				r.restore(backups)
+				must.Pass(t, r.remove("last"))
+				r.wantHeld(record)
+			})
 		})
 	}
 }
@@ -267,29 +272,30 @@ func copyTree(from, to string, copyFile func(from, to string) error) error {
 }
 
 func TestABackupOfHardLinksStaysAsItWasAndHidesNoHost(t *testing.T) {
-	t.Parallel()
-	r, backup := rigOnRealDisks(t, 1), filepath.Join(t.TempDir(), "backup")
-	only, record := r.origins[0], r.publish("rc", tinyImage)
-	only.stop()
-	must.Pass(t, copyTree(only.dir, backup, os.Link))
-	only.start()
-	h := r.joined(0)
-	must.Pass(t, h.attach(t.Context(), "rc"))
-	r.awaitRow(h)
-	h.leave()
-	only.stop()
-	must.Pass(t, os.RemoveAll(only.dir), os.Rename(backup, only.dir))
-	r.start()
-	if hosts := only.catalog.Hosts(); len(hosts) > 0 {
-		t.Errorf("the origin has written %+v into its backup", hosts)
-	}
-	must.Pass(t, r.remove("rc"))
-	r.wantOnlyTheGraceToKeep(record)
+	bubble.Test(t, func(t *testing.T) {
+		r, backup := rigOnRealDisks(t, 1), filepath.Join(t.TempDir(), "backup")
+		only, record := r.origins[0], r.publish("rc", tinyImage)
+		only.stop()
+		must.Pass(t, copyTree(only.dir, backup, os.Link))
+		only.start()
+		h := r.joined(0)
+		must.Pass(t, h.attach(t.Context(), "rc"))
+		r.awaitRow(h)
+		h.leave()
+		only.stop()
+		must.Pass(t, os.RemoveAll(only.dir), os.Rename(backup, only.dir))
+		r.start()
+		if hosts := only.catalog.Hosts(); len(hosts) > 0 {
+			t.Errorf("the origin has written %+v into its backup", hosts)
+		}
+		must.Pass(t, r.remove("rc"))
+		r.wantOnlyTheGraceToKeep(record)
+	})
 }
 
 // The host's folder is put back to a copy from before the attach, which says in good faith that it uses nothing.
 func TestACopyOfAHostDoesNotFreeTheOriginalsImage(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r, disk := newRig(t, 2), crashfs.New(1)
 		record, h := r.publish("rc", tinyImage), r.hostOn(disk, 0)
 		must.Pass(t, h.attach(t.Context(), "rc"))
@@ -307,7 +313,7 @@ func TestACopyOfAHostDoesNotFreeTheOriginalsImage(t *testing.T) {
 }
 
 func TestAHostThatWasSilentThroughoutAnImagesLifeDoesNotHoldIt(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		early, h := r.publish("early", numbered(1)), r.joined(0)
 		r.awaitRow(h)
@@ -326,7 +332,7 @@ func TestAHostThatWasSilentThroughoutAnImagesLifeDoesNotHoldIt(t *testing.T) {
 }
 
 func TestGCNeedsEveryOriginAndNoWitness(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newFarm(t, 2, 1)
 		record := r.publish("rc", tinyImage)
 		must.Pass(t, r.remove("rc"))

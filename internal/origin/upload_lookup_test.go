@@ -11,12 +11,13 @@ import (
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/internal/upload"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 	"swarmboot/test/slow"
 )
 
 func TestAnUploadReadsTheFarmWithEitherOriginDown(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newFarm(t, 2, 1)
 		record := r.publish("rc", numbered(1))
 		u := must.Get(upload.Start(t.Context(), r.client(keys.Publisher), upload.Options{})) // which drops no origin
@@ -34,7 +35,7 @@ func TestAnUploadReadsTheFarmWithEitherOriginDown(t *testing.T) {
 }
 
 func TestAnUploadThatCanSpareNoOriginWaitsForASlowDisk(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		slow.Test(t)
 		r := newRig(t, 2)
 		s, u := r.origins[0], must.Get(upload.Start(t.Context(), r.client(keys.Publisher), upload.Options{Least: 2}))

@@ -13,12 +13,13 @@ import (
 	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 	"swarmboot/test/slow"
 )
 
 func TestPublishSendsOnlyWhatIsMissingAndSurvivesPowerLoss(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		client := r.client(keys.Publisher)
 		image := randomImage(1, 20<<20)
@@ -48,7 +49,7 @@ func TestPublishSendsOnlyWhatIsMissingAndSurvivesPowerLoss(t *testing.T) {
 }
 
 func TestInterruptedPublishGoesOn(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		client := r.client(keys.Publisher)
 		image := randomImage(1, 16<<20)
@@ -76,7 +77,7 @@ func TestPublishSucceedsOnlyIfDurableEverywhere(t *testing.T) {
 	t.Parallel()
 	const farms = 4
 	for first := range int64(farms) {
-		t.Run(fmt.Sprint(first), func(t *testing.T) { t.Parallel(); failEachStep(t, 1+first, farms) })
+		t.Run(fmt.Sprint(first), func(t *testing.T) { bubble.Test(t, func(t *testing.T) { failEachStep(t, 1+first, farms) }) })
 	}
 }
 
@@ -104,7 +105,7 @@ func failEachStep(t *testing.T, first, stride int64) {
 }
 
 func TestRacingPublishersLeaveOneImage(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		slow.Test(t)
 		r := newRig(t, 2)
 		r.publish("introduces-the-origins", tinyImage)

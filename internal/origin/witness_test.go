@@ -11,14 +11,15 @@ import (
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/network"
 	"swarmboot/internal/platform/vfs/crashfs"
-	"swarmboot/test/memnet"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 	"swarmboot/test/slow"
 )
 
 func TestAWitnessTakesNoHostsOrImages(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r, ctx := newFarm(t, 2, 1), t.Context()
 		witness := r.witnesses[0]
 		r.publishTagged("rc", randomImage(1, 1<<20), "latest")
@@ -42,11 +43,11 @@ func TestAWitnessTakesNoHostsOrImages(t *testing.T) {
 }
 
 func TestAWitnessDoesNotStartOnAnOriginsStore(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := planFarm(t, 1, 0)
 		s := r.origins[0]
 		s.seed("rc", tinyImage)
-		_, err := Start(Config{Store: s.dir, FS: s.disk, Listener: must.Get(memnet.Listen("tcp", s.addr)), Keys: r.ring, Witness: true, Log: quiet})
+		_, err := Start(Config{Store: s.dir, FS: s.disk, Listener: must.Get(network.Listen("tcp", s.addr)), Keys: r.ring, Witness: true, Log: quiet})
 		wantWords(t, err, "holds images")
 		r.start()
 		r.wantTag("rc", "rc")
@@ -54,7 +55,7 @@ func TestAWitnessDoesNotStartOnAnOriginsStore(t *testing.T) {
 }
 
 func TestAnOriginTellsOfAWitnessThatIsDown(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newFarm(t, 2, 1)
 		s, witness := r.origins[0], r.witnesses[0]
 		witness.stop()
@@ -82,24 +83,25 @@ func TestAFarmWithAWitnessDoesWithoutAnyOneMember(t *testing.T) {
 	} {
 		for role, leads := range map[string]bool{"the leader": true, "another origin": false} {
 			t.Run(role+" is "+fault, func(t *testing.T) {
-				t.Parallel()
-				r, ctx := newFarm(t, 2, 1), t.Context()
-				r.publish("good", numbered(1))
-				r.publishTagged("bad", numbered(2), "latest")
-				h, sick := r.joined(0), r.leader()
-				if !leads {
-					sick = r.origins[slices.IndexFunc(r.origins, func(s *site) bool { return s != sick })]
-				}
-				mend := harm(sick)
-				must.Pass(t, h.attach(ctx, "latest"), r.tagLatest("good", 1))
-				r.wantTag("latest", "good")
-				_, _, err := uploadTagged(ctx, r.client(keys.Publisher), 1, "next", randomImage(3, 4<<20), "latest")
-				must.Pass(t, err)
-				r.wantTag("latest", "next")
-				mend()
-				r.settle()
-				r.awaitLatest("next")
-				r.awaitCopies("next")
+				bubble.Test(t, func(t *testing.T) {
+					r, ctx := newFarm(t, 2, 1), t.Context()
+					r.publish("good", numbered(1))
+					r.publishTagged("bad", numbered(2), "latest")
+					h, sick := r.joined(0), r.leader()
+					if !leads {
+						sick = r.origins[slices.IndexFunc(r.origins, func(s *site) bool { return s != sick })]
+					}
+					mend := harm(sick)
+					must.Pass(t, h.attach(ctx, "latest"), r.tagLatest("good", 1))
+					r.wantTag("latest", "good")
+					_, _, err := uploadTagged(ctx, r.client(keys.Publisher), 1, "next", randomImage(3, 4<<20), "latest")
+					must.Pass(t, err)
+					r.wantTag("latest", "next")
+					mend()
+					r.settle()
+					r.awaitLatest("next")
+					r.awaitCopies("next")
+				})
 			})
 		}
 	}
@@ -116,25 +118,26 @@ func TestAFullFarmCanStillBeFreed(t *testing.T) {
 	t.Parallel()
 	for _, origins := range []int{1, 2} {
 		t.Run(fmt.Sprint(origins, " origins"), func(t *testing.T) {
-			t.Parallel()
-			r := newRig(t, origins)
-			r.publishTagged("old", randomImage(1, 4<<20), "latest")
-			old := must.Get(r.origins[0].store.Image("old"))
-			for _, s := range r.origins {
-				s.fill()
-			}
-			h := r.joined(0)
-			must.Pass(t, h.attach(t.Context(), "latest"))
-			h.detachAll()
-			must.Pass(t, r.tagLatest("", 0), r.remove("old"))
-			r.wantFreed(old)
-			r.publish("new", randomImage(2, 1<<20))
+			bubble.Test(t, func(t *testing.T) {
+				r := newRig(t, origins)
+				r.publishTagged("old", randomImage(1, 4<<20), "latest")
+				old := must.Get(r.origins[0].store.Image("old"))
+				for _, s := range r.origins {
+					s.fill()
+				}
+				h := r.joined(0)
+				must.Pass(t, h.attach(t.Context(), "latest"))
+				h.detachAll()
+				must.Pass(t, r.tagLatest("", 0), r.remove("old"))
+				r.wantFreed(old)
+				r.publish("new", randomImage(2, 1<<20))
+			})
 		})
 	}
 }
 
 func TestCommandsDoNotCountAnOriginWhoseDiskHangs(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		slow.Test(t)
 		r := newFarm(t, 2, 1)
 		r.publish("good", tinyImage)
@@ -151,19 +154,20 @@ func TestOriginsThatRestartOnDisksThatTakeNoWriteStillGiveTags(t *testing.T) {
 	t.Parallel()
 	for _, origins := range []int{1, 2} {
 		t.Run(fmt.Sprint(origins, " origins"), func(t *testing.T) {
-			t.Parallel()
-			r := newRig(t, origins)
-			r.publishTagged("rc", tinyImage, "latest")
-			r.backup() // every disk now has the whole log
-			r.stop()
-			for _, s := range r.origins {
-				s.failWith(syscall.EROFS, func(op crashfs.Op) bool {
-					return op.Changes() && op.Kind != crashfs.Mkdir && op.Kind != crashfs.SyncDir
-				})
-				s.start()
-			}
-			h := r.joined(0)
-			eventually(t, "the host attaches the tag", func() bool { return h.attach(t.Context(), "latest") == nil })
+			bubble.Test(t, func(t *testing.T) {
+				r := newRig(t, origins)
+				r.publishTagged("rc", tinyImage, "latest")
+				r.backup() // every disk now has the whole log
+				r.stop()
+				for _, s := range r.origins {
+					s.failWith(syscall.EROFS, func(op crashfs.Op) bool {
+						return op.Changes() && op.Kind != crashfs.Mkdir && op.Kind != crashfs.SyncDir
+					})
+					s.start()
+				}
+				h := r.joined(0)
+				eventually(t, "the host attaches the tag", func() bool { return h.attach(t.Context(), "latest") == nil })
+			})
 		})
 	}
 }
@@ -173,30 +177,31 @@ func TestAFarmThatHasLostTwoOfThreeGoesOnOnceBothAreForgotten(t *testing.T) {
 	t.Parallel()
 	for name, restarted := range map[string]bool{"with the last running": false, "after the last has restarted": true} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			r := newFarm(t, 2, 1)
-			r.publishTagged("rc1", numbered(1), "latest")
-			must.Pass(t, r.origins[0].farm.Rewrite(t.Context())) // a majority need not include it
-			lost := r.members()[1:]
-			r.origins, r.witnesses = r.origins[:1], nil
-			for _, s := range lost {
-				s.stop()
-			}
-			if restarted {
-				r.origins[0].restart()
-			}
-			for _, s := range lost {
-				if was, err := r.client(keys.Publisher).Forget(t.Context(), s.addr, true); err != nil || !was.Origin {
-					t.Fatal(was, err)
+			bubble.Test(t, func(t *testing.T) {
+				r := newFarm(t, 2, 1)
+				r.publishTagged("rc1", numbered(1), "latest")
+				must.Pass(t, r.origins[0].farm.Rewrite(t.Context())) // a majority need not include it
+				lost := r.members()[1:]
+				r.origins, r.witnesses = r.origins[:1], nil
+				for _, s := range lost {
+					s.stop()
 				}
-			}
-			must.Pass(t, r.client(keys.Publisher).Pardon(t.Context()))
-			r.publishTagged("rc2", numbered(2), "latest")
-			r.emptyTrash()
-			r.wantTag("latest", "rc2")
-			if members := r.origins[0].catalog.Summary().Members; len(members) != 1 {
-				t.Errorf("the members are %v", members)
-			}
+				if restarted {
+					r.origins[0].restart()
+				}
+				for _, s := range lost {
+					if was, err := r.client(keys.Publisher).Forget(t.Context(), s.addr, true); err != nil || !was.Origin {
+						t.Fatal(was, err)
+					}
+				}
+				must.Pass(t, r.client(keys.Publisher).Pardon(t.Context()))
+				r.publishTagged("rc2", numbered(2), "latest")
+				r.emptyTrash()
+				r.wantTag("latest", "rc2")
+				if members := r.origins[0].catalog.Summary().Members; len(members) != 1 {
+					t.Errorf("the members are %v", members)
+				}
+			})
 		})
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"swarmboot/internal/platform/network"
 )
 
 // Relay lets the one goroutine that takes requests from a descriptor, the reader, step away to serve a request that may block.
@@ -64,7 +66,7 @@ func (r *Relay) Watch(startReader func()) {
 	if err != nil {
 		return
 	}
-	_ = raw.Read(func(uintptr) (hungUp bool) { // after an error, too, the connection has to end
+	_ = network.Current.Waitable(raw).Read(func(uintptr) (hungUp bool) { // after an error, too, the connection has to end
 		var events [1]unix.EpollEvent
 		for {
 			n, err := unix.EpollWait(r.epoll, events[:], 0)

@@ -6,7 +6,8 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"net"
+
+	"swarmboot/internal/platform/network"
 )
 
 // Dial connects to the export that uri names. ctx limits only the connecting and the handshake.
@@ -15,7 +16,7 @@ func Dial(ctx context.Context, uri string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn, err := new(net.Dialer).DialContext(ctx, "unix", path)
+	conn, err := network.Dial(ctx, "unix", path)
 	if err != nil {
 		return nil, err
 	}
@@ -28,7 +29,7 @@ func Dial(ctx context.Context, uri string) (*Client, error) {
 		conn.Close()
 		return nil, fmt.Errorf("nbd: handshake on %s: %w", path, err)
 	}
-	_ = conn.(*net.UnixConn).SetWriteBuffer(sendBuffer) // only for speed
+	_ = conn.(interface{ SetWriteBuffer(int) error }).SetWriteBuffer(sendBuffer) // only for speed
 	return newClient(conn, offered), nil
 }
 

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"swarmboot/internal/disk/await"
+	"swarmboot/internal/platform/network"
 )
 
 // sendBuffer lets a whole reply leave in one write. The kernel caps it at net.core.wmem_max.
@@ -140,6 +141,7 @@ func (s *socket) Write(p []byte) (sent int, err error) {
 			sent += n
 		case errors.Is(err, unix.EAGAIN):
 			s.output.Arm(unix.EPOLLOUT)
+			network.Current.Filled()
 			<-s.maybeWritable
 		default:
 			return sent, err

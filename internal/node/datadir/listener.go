@@ -55,7 +55,7 @@ func (l *Listener) Renew() (err error) {
 func (l *Listener) LeaveFile() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if own, ok := l.current.(*net.UnixListener); ok { // a socket that systemd holds keeps its file anyway
+	if own, ok := l.current.(interface{ SetUnlinkOnClose(bool) }); ok { // a socket that systemd holds keeps its file anyway
 		own.SetUnlinkOnClose(false)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"swarmboot/internal/platform/network"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -89,7 +90,7 @@ func (c Client) Warm(ctx context.Context, w Warm) (Warmed, error) {
 
 // Dial opens a connection to the node.
 func (c Client) Dial(ctx context.Context) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "unix", Socket(c.Data))
+	return network.Dial(ctx, "unix", Socket(c.Data))
 }
 
 // exchange is one request and its reply, for as long as they take.

@@ -9,6 +9,8 @@ import (
 	"net"
 	"os"
 	"syscall"
+
+	"swarmboot/internal/platform/network"
 )
 
 const maxSocketPath = len(syscall.RawSockaddrUnix{}.Path) - 1
@@ -40,7 +42,7 @@ func Listen(path string, owner *Owner) (net.Listener, error) {
 		err := socket.Control(func(fd uintptr) { chmodErr = syscall.Fchmod(int(fd), 0o600) })
 		return errors.Join(err, chmodErr)
 	}}
-	listener, err := private.Listen(context.Background(), "unix", path)
+	listener, err := network.Current.Listen(context.Background(), private, "unix", path)
 	if err != nil || owner == nil {
 		return listener, err
 	}

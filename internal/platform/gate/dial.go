@@ -8,6 +8,8 @@ import (
 	"net/netip"
 	"sync"
 	"time"
+
+	"swarmboot/internal/platform/network"
 )
 
 const (
@@ -23,10 +25,7 @@ type names struct {
 	known  sync.Map
 }
 
-var system = &names{lookup: net.DefaultResolver.LookupHost}
-
-// Connect opens one TCP connection. A test program may replace it before its first test.
-var Connect = (&net.Dialer{Timeout: connectTime, KeepAlive: -1}).DialContext
+var system = &names{lookup: func(ctx context.Context, host string) ([]string, error) { return network.Current.LookupHost(ctx, host) }}
 
 // Dial connects to HOST:PORT, with no keep-alive: both protocols ping.
 func Dial(ctx context.Context, addr string) (net.Conn, error) { return system.dial(ctx, addr) }
@@ -98,7 +97,7 @@ func race(ctx context.Context, addresses []string, port string) (net.Conn, error
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if len(addresses) == 1 { // on the caller's thread, and so in its network namespace
-		return Connect(ctx, "tcp", net.JoinHostPort(addresses[0], port))
+		return connect(ctx, addresses[0], port)
 	}
 	attempts, decided := make(chan outcome[net.Conn]), make(chan struct{})
 	defer close(decided)
@@ -107,7 +106,7 @@ func race(ctx context.Context, addresses []string, port string) (net.Conn, error
 		var next <-chan time.Time
 		if started < len(addresses) {
 			go func(ip string) {
-				conn, err := Connect(ctx, "tcp", net.JoinHostPort(ip, port))
+				conn, err := connect(ctx, ip, port)
 				select {
 				case attempts <- outcome[net.Conn]{conn, err}:
 				case <-decided:
@@ -128,4 +127,8 @@ func race(ctx context.Context, addresses []string, port string) (net.Conn, error
 		}
 	}
 	return nil, firstErr
+}
+
+func connect(ctx context.Context, ip, port string) (net.Conn, error) {
+	return network.Current.Dial(ctx, net.Dialer{Timeout: connectTime, KeepAlive: -1}, "tcp", net.JoinHostPort(ip, port))
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"sync/atomic"
 )
 
 const (
@@ -34,9 +35,16 @@ func garbage(live int64) int64 { return max(headroom, live/3) }
 
 // FollowCollections calls look now and after each collection, until ctx ends. look must be brief.
 func FollowCollections(ctx context.Context, look func()) {
-	if ctx.Err() == nil {
+	// The runtime's goroutine is outside any test's bubble, so it must not touch ctx.
+	var ended atomic.Bool
+	context.AfterFunc(ctx, func() { ended.Store(true) })
+	follow(&ended, look)
+}
+
+func follow(ended *atomic.Bool, look func()) {
+	if !ended.Load() {
 		look()
-		runtime.AddCleanup(new(*byte), func(look func()) { FollowCollections(ctx, look) }, look)
+		runtime.AddCleanup(new(*byte), func(look func()) { follow(ended, look) }, look)
 	}
 }
 

@@ -87,8 +87,8 @@ func Of(pid int) ID {
 
 // Peer identifies the process that dialled a Unix socket, and the user that it then was.
 func Peer(conn net.Conn) (_ ID, uid int, _ error) {
-	socket, ok := conn.(*net.UnixConn)
-	if !ok {
+	socket, ok := conn.(syscall.Conn)
+	if !ok || conn.LocalAddr().Network() != "unix" {
 		return ID{}, -1, fmt.Errorf("%T is not a Unix socket", conn)
 	}
 	raw, err := socket.SyscallConn()
