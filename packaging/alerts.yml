@@ -48,6 +48,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Guests' reads have taken over 2 s.
+      - alert: SwarmbootNodePaused
+        expr: min by (job) (swarmboot_farm_pause_age_seconds) < 300
+        labels: {severity: warning}
+        annotations:
+          summary: A node did not run for over 2 s, and its guests' reads waited meanwhile. `swarmboot farm` names it for a minute.
       - alert: SwarmbootHostsMissing
         expr: min by (job) (swarmboot_farm_hosts{state="missing"}) > 0
         for: 5m

@@ -67,6 +67,7 @@ tests:
       - {series: 'swarmboot_farm_failed_writes_total{job="farm",instance="o1"}', values: 0x38 1 1}
       - {series: 'swarmboot_farm_slow_reads_total{job="farm",instance="o1"}', values: 0x38 1 1}
       - {series: 'swarmboot_farm_oldest_read_seconds{job="farm",instance="o1"}', values: 0x39 20}
+      - {series: 'swarmboot_farm_pause_age_seconds{job="farm",instance="o1"}', values: 1e6x39 20}
       - {series: 'swarmboot_farm_hosts{job="farm",instance="o1",state="missing"}', values: 2x40}
       - {series: 'swarmboot_farm_hosts{job="farm",instance="o1",state="faulty"}', values: 1x40}
       - {series: 'swarmboot_farm_hosts{job="farm",instance="o1",state="slow"}', values: 1x40}
@@ -89,6 +90,7 @@ tests:
           - {labels: '{alertname="SwarmbootGuestErrors"}', value: 1}
           - {labels: '{alertname="SwarmbootReadStuck"}', value: 1}
           - {labels: '{alertname="SwarmbootSlowReads"}', value: 1}
+          - {labels: '{alertname="SwarmbootNodePaused"}', value: 1}
           - {labels: '{alertname="SwarmbootHostsMissing"}', value: 1}
           - {labels: '{alertname="SwarmbootHostsFaulty"}', value: 1}
           - {labels: '{alertname="SwarmbootHostsSlow"}', value: 1}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin/dashboard"
 )
 
@@ -39,6 +40,19 @@ func (c *statusCommand) Run(e *env) error {
 		}
 		if s.Reads.Failed+s.FailedWrites > 0 {
 			fmt.Fprintf(table, "failed\t%s of guests\n", dashboard.Failures(s.Reads.Failed, s.FailedWrites))
+		}
+		if s.Reads.Slow()+s.Reads.Unanswered > 0 {
+			fmt.Fprintf(table, "reads\t%d over 2 s, %d never answered\n", s.Reads.Slow(), s.Reads.Unanswered)
+		}
+		if paused := s.Pause.Length(); paused > 0 {
+			fmt.Fprintf(table, "paused\tfor %s, %s ago\n", dashboard.Span(paused), time.Since(s.Pause.To).Round(time.Second))
+		}
+		for _, vm := range s.VMs {
+			for _, trouble := range vm.Trouble {
+				if trouble.Kind == nodeapi.Stall {
+					fmt.Fprintf(table, "stalled\tVM %s: %s\n", vm.VM, trouble.Message)
+				}
+			}
 		}
 		fmt.Fprintf(table, "members\t%d, with %s\n", s.Members, english.Plural(s.Links, "link", ""))
 		fmt.Fprintf(table, "received\t%s from peers (%s from other racks), %s from origins\n",

@@ -51,8 +51,11 @@ func (c *vmsCommand) Run(e *env) error {
 			if disk.Refused != "" {
 				state += ": " + disk.Refused
 			}
-			if i := slices.IndexFunc(disk.Trouble, func(t nodeapi.Trouble) bool { return t.Kind == nodeapi.Dropped }); i >= 0 {
-				state += ": " + disk.Trouble[i].Message
+			separator := ": "
+			for _, trouble := range disk.Trouble {
+				if trouble.Kind == nodeapi.Dropped || trouble.Kind == nodeapi.Stall { // the state shows the others
+					state, separator = state+separator+trouble.Message, "; "
+				}
 			}
 			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\t%s\t%s\n", disk.VM, disk.Activity.Images(), disk.Activity.Age(), disk.Clients, binarySize(disk.OverlayBytes), expires(disk), state)
 		}

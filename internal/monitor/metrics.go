@@ -51,6 +51,7 @@ func (m *metrics) traffic(scope string, fromPeers, fromOrigins int64, reads orig
 	m.counter(scope+"_failed_reads_total", "Guests' reads that failed.", reads.Failed)
 	m.counter(scope+"_failed_writes_total", "Guests' writes, trims and flushes that failed.", failedWrites)
 	m.counter(scope+"_slow_reads_total", "Guests' reads that took over 2 s.", reads.Slow())
+	m.counter(scope+"_unanswered_reads_total", "Guests' reads whose client left before the answer. The latencies include their waits.", reads.Unanswered)
 	name := scope + "_read_seconds"
 	m.declare("histogram", name, "The latency of guests' reads.")
 	var count int64

@@ -34,6 +34,7 @@ func Node(status func(context.Context) (nodeapi.Status, error)) Daemon {
 func nodeMetrics(m *metrics, s nodeapi.Status) {
 	m.gauge("node_info", "The node's version.", 1, label("version", s.Version))
 	m.traffic("node", s.FromPeers, s.FromOrigins, s.Reads, s.FailedWrites)
+	m.gauge("node_last_pause_seconds", "The length of the node's last pause of over 2 s, in which it could time no read, or 0.", s.Pause.Length().Seconds())
 	m.gauge("node_problems", "Reasons, other than a drain, for which the node is not ready.", len(s.Problems))
 	m.gauge("node_disk_free_bytes", "Free space on the data folder's disk.", s.FreeBytes)
 	m.gauge("node_guest_free_bytes", "Space left for guests' writes, with what the cache would give up.", s.GuestBytes)

@@ -20,7 +20,7 @@ func (n *Node) Status(ctx context.Context) (nodeapi.Status, error) {
 		Version: n.config.Version, Addr: n.self.Addr, Site: n.self.Site, Rack: n.self.Rack, Started: n.started, Drain: n.drainState(n.disks.Guests()),
 		FromPeers: stats.FromPeers, FromOrigins: stats.FromOrigins, FromOtherRacks: stats.FromOtherRacks, Sent: stats.Sent,
 		Links: stats.Links, Cache: stats.Cache, Decoded: n.decoded.Stats(), Warming: n.warmer.names(), Origins: n.origins.CheckedIn(), Reads: n.reads.Reads(),
-		Placing: n.placer.Unfinished(), GuestBytes: n.dir.GuestBytes(), Mbit: n.gauge.Mbit(), Share: view.Part(view.Position()),
+		Pause: n.pauses.Last(), Placing: n.placer.Unfinished(), GuestBytes: n.dir.GuestBytes(), Mbit: n.gauge.Mbit(), Share: view.Part(view.Position()),
 		// JSON shows these as lists even when they are empty.
 		Suspects: append([]string{}, stats.Suspects...), Waiting: append([]sched.Wait{}, stats.Waiting...),
 	}

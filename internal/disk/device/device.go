@@ -62,6 +62,19 @@ func (freePass) Follow(func() Presence) {}
 func (freePass) Drop()                  {}
 func (freePass) Leave(bool)             {}
 
+// Waits follows reads while they wait, so that one is known of which is never answered. It is called concurrently.
+type Waits interface {
+	// Begin returns the start for End.
+	Begin() time.Time
+	// End comes after OnRead if the read was answered, if only with an error. Otherwise its client has left, or the device has closed.
+	End(start time.Time, answered bool)
+}
+
+type unwatched struct{}
+
+func (unwatched) Begin() time.Time    { return time.Time{} }
+func (unwatched) End(time.Time, bool) {}
+
 // Config describes a device. Only Disk is needed.
 type Config struct {
 	Name     string
@@ -71,6 +84,8 @@ type Config struct {
 	OnRequest func()
 	// OnRead hears of each read of the disk, concurrently, unless its client left meanwhile.
 	OnRead func(bytes int, took time.Duration, err error)
+	// Waits hears of each read that the disk does not have at hand.
+	Waits Waits
 	// OnDrop hears of each client that is dropped or turned away for a cause, concurrently. served says whether it had done its handshake.
 	OnDrop func(cause error, served bool)
 	// OnRefusal hears of each change that its Pass refuses, concurrently, before the client does.
@@ -108,6 +123,9 @@ func New(c Config) *Device {
 	}
 	if c.OnRead == nil {
 		c.OnRead = func(int, time.Duration, error) {}
+	}
+	if c.Waits == nil {
+		c.Waits = unwatched{}
 	}
 	if c.OnDrop == nil {
 		c.OnDrop = func(error, bool) {}

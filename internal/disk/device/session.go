@@ -142,11 +142,13 @@ func (s *Session) Runs(r Request, yield func(length int64, zero bool) bool) erro
 }
 
 func (s *Session) read(p []byte, off int64) error {
-	began := s.now()
+	began, start := s.now(), s.config.Waits.Begin()
 	err := s.AwaitDescriptors(func() error { return s.config.Disk.ReadAt(s.ctx, p, off) })
-	if err == nil || s.ctx.Err() == nil {
+	answered := err == nil || s.ctx.Err() == nil
+	if answered {
 		s.config.OnRead(len(p), s.now()-began, err)
 	}
+	s.config.Waits.End(start, answered)
 	return err
 }
 

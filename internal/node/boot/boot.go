@@ -86,7 +86,7 @@ type Host struct {
 // Start returns the boot of a VM's first disk, given an image for each slot. It never waits for the network.
 // The boot is followed, and its progress is saved in folders, until ctx ends or Close is called.
 func (h *Host) Start(ctx context.Context, folders *records.VMs, record records.VM, images []originclient.Image, past Past) *Boot {
-	meter, commit, disks := newMeter(h.Totals, h.Pauses), new(CommitReads), record.All()
+	meter, commit, disks := newMeter(h.Totals), new(CommitReads), record.All()
 	guest := piece.NewGuest().ID // a VM has one share of the host's link, however many disks it reads
 	start := func(slot int) *Boot {
 		b := &Boot{record: record, disk: disks[slot], origins: h.Origins, folders: folders, past: past, pauses: h.Pauses, log: h.Log,
@@ -246,9 +246,7 @@ func (b *Boot) Fill(out *originapi.VM) {
 	for _, other := range b.others {
 		other.base.addWaits(out)
 	}
-	if out.Reads > 0 {
-		b.noteStall(b.pauses.LongestSince(b.since))
-	}
+	b.noteStall(b.pauses.LongestSince(b.since)) // even with no read counted, since the first may have lain in the socket until its guest gave up
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	out.Boot, out.Booting = b.timer.read(b.progress())

@@ -28,7 +28,7 @@ func TestAStallLastsUntilTheGuestIsBackUnlessThatWasIdle(t *testing.T) {
 func TestAGuestsWorstStallIsItsLongestEvenAfterItsBoot(t *testing.T) {
 	t.Parallel()
 	totals, pauses := new(Totals), new(health.Pauses) // its pauses are the times in which nobody asks for them
-	b := &Boot{pauses: pauses, since: time.Now(), Meter: newMeter(totals, pauses), base: &meteredBase{}}
+	b := &Boot{pauses: pauses, since: time.Now(), Meter: newMeter(totals), base: &meteredBase{}}
 	b.Meter.AddRead(0, 0, nil)
 	activity := func() (out originapi.VM) { b.Fill(&out); return out }
 	activity()

@@ -10,6 +10,12 @@
 //	Lull     The boot counts as done, and its profile is handed in. It returns to Reading if the guest adds over a tenth to its pieces.
 //	Over     The lull has lasted LongQuiets times Host.Quiet. This is final.
 //
+// # How a read is counted
+//
+// A read is counted once, with the time for which the node had it: when it is answered, or when its client leaves or the disk closes.
+// While it waits, the VM's figures have it from the moment that it is late. A node that is paused cannot time the requests in its sockets
+// and rings, since neither says when a request came. So the pause is reported by itself, for each disk, and is added to no such read.
+//
 // # Invariants
 //
 //   - Time in which the node was paused or down never counts as quiet.

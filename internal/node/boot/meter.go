@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,17 +26,14 @@ import (
 const (
 	stall         = 100 * time.Millisecond // a wait this long extends a boot, even if its piece is not new
 	failureFormat = "%.200v"
-	// wakingTime is how long a node that was paused takes to find the requests that have queued up.
-	wakingTime = 200 * time.Millisecond
 )
-
-var watchEpoch = time.Now()
 
 // Totals counts every read that a node has served, so it outlives the VMs.
 type Totals struct {
 	byLatency      [len(originapi.LatencyBounds) + 1]atomic.Int64
 	failed, micros atomic.Int64
 	failedWrites   atomic.Int64
+	unanswered     atomic.Int64
 	// Each is noted before it is counted, so a report that reads the counts first has their times.
 	lastSlow, lastFailed moment
 }
@@ -68,7 +66,7 @@ func (t *Totals) Latest() (slow, failed time.Time) { return t.lastSlow.load(), t
 
 // Reads counts the reads by their latency.
 func (t *Totals) Reads() originapi.Reads {
-	reads := originapi.Reads{Failed: t.failed.Load(), Seconds: float64(t.micros.Load()) / 1e6}
+	reads := originapi.Reads{Failed: t.failed.Load(), Unanswered: t.unanswered.Load(), Seconds: float64(t.micros.Load()) / 1e6}
 	for i := range t.byLatency {
 		reads.ByLatency[i] = t.byLatency[i].Load()
 	}
@@ -81,27 +79,27 @@ type Meter struct {
 	OnTrouble func(nodeapi.Trouble)
 
 	totals *Totals
-	pauses *health.Pauses
 	writes writeWatch
 	damage atomic.Pointer[error] // in the overlay, that a read has met since the latest commit began
 
-	mu           sync.Mutex
-	micros       *hdrhistogram.Histogram
-	slow, failed int64
-	longest      time.Duration
-	failedWrites int64
-	failure      string // why the last read or write failed
-	tenant       tenantStats
-	waiting      underWay
-	lastRead     time.Duration // its end, since watchEpoch
+	mu            sync.Mutex
+	micros        *hdrhistogram.Histogram
+	slow, failed  int64
+	longest       time.Duration
+	unanswered    int64
+	unansweredFor time.Duration // the longest wait of those
+	failedWrites  int64
+	failure       string // why the last read or write failed
+	tenant        tenantStats
+	waiting       underWay
 }
 
 // tenantStats are the figures since the disk was last resumed, so that no job is blamed for the one before it.
 type tenantStats struct {
-	since                     time.Time
-	failedReads, failedWrites int64
-	longestRead               time.Duration
-	drops                     drops
+	since                      time.Time
+	failedReads, failedWrites  int64
+	longestRead, unansweredFor time.Duration
+	drops                      drops
 }
 
 // ForgetTrouble starts the figures behind Boot.Trouble afresh, for a new job. The disk must have no client.
@@ -118,8 +116,8 @@ func (m *Meter) ofTenant() tenantStats {
 	return m.tenant
 }
 
-func newMeter(totals *Totals, pauses *health.Pauses) *Meter {
-	return &Meter{totals: totals, pauses: pauses, lastRead: time.Since(watchEpoch), micros: hdrhistogram.New(1, time.Hour.Microseconds(), 2)}
+func newMeter(totals *Totals) *Meter {
+	return &Meter{totals: totals, micros: hdrhistogram.New(1, time.Hour.Microseconds(), 2)}
 }
 
 // Damage returns the error of the latest read that met a damaged overlay since ForgetDamage, or nil.
@@ -133,7 +131,7 @@ func (m *Meter) Damage() error {
 // ForgetDamage clears Damage.
 func (m *Meter) ForgetDamage() { m.damage.Store(nil) }
 
-// AddRead counts a read that has ended.
+// AddRead counts a read that has been answered.
 func (m *Meter) AddRead(_ int, took time.Duration, err error) {
 	if errors.Is(err, overlay.ErrDamaged) {
 		m.damage.Store(new(err))
@@ -143,7 +141,11 @@ func (m *Meter) AddRead(_ int, took time.Duration, err error) {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	took += m.timeInQueue(took)
+	m.count(took, err)
+}
+
+// count needs m.mu.
+func (m *Meter) count(took time.Duration, err error) {
 	m.totals.add(took, err)
 	_ = m.micros.RecordValue(min(took, time.Hour).Microseconds()) // always in range
 	m.longest, m.tenant.longestRead = max(m.longest, took), max(m.tenant.longestRead, took)
@@ -156,19 +158,23 @@ func (m *Meter) AddRead(_ int, took time.Duration, err error) {
 	}
 }
 
-// timeInQueue charges a pause of the node to a disk's first read after it, if that was waiting when the node woke.
-// Neither a socket nor a ring says when a request came, so this is the most that it can have waited. It needs s.mu.
-func (m *Meter) timeInQueue(took time.Duration) time.Duration {
-	before := m.lastRead
-	m.lastRead = time.Since(watchEpoch)
-	if m.lastRead-took-before <= originapi.SlowRead {
-		return 0
+// Begin notes a read that has to wait. Until End, the figures have it with its wait so far.
+func (m *Meter) Begin() time.Time { return m.waiting.begin(&m.mu) }
+
+// End counts a read that was never answered, with all of its wait. It has not failed, since no guest got an error.
+// Under one lock, the read stops waiting and is counted, so no report lacks it.
+func (m *Meter) End(start time.Time, answered bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.waiting.end(start)
+	if answered {
+		return
 	}
-	pause := m.pauses.Last()
-	if watchEpoch.Add(m.lastRead-took).Sub(pause.To).Abs() > wakingTime {
-		return 0
-	}
-	return min(pause.Length(), m.lastRead-took-before)
+	waited := time.Since(start)
+	m.count(waited, nil)
+	m.totals.unanswered.Add(1)
+	m.unanswered++
+	m.unansweredFor, m.tenant.unansweredFor = max(m.unansweredFor, waited), max(m.tenant.unansweredFor, waited)
 }
 
 // underWay has the start of each request in progress, the oldest first.
@@ -188,16 +194,16 @@ func (u underWay) age() time.Duration {
 	return time.Since(u[0])
 }
 
+// late counts those that have already taken too long.
+func (u underWay) late() int64 {
+	now := time.Now()
+	return int64(sort.Search(len(u), func(i int) bool { return now.Sub(u[i]) <= originapi.SlowRead }))
+}
+
 func (u *underWay) end(start time.Time) (wasOldest bool) {
 	i := slices.Index(*u, start)
 	*u = slices.Delete(*u, i, i+1)
 	return i == 0
-}
-
-func (m *Meter) endWait(start time.Time) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.waiting.end(start)
 }
 
 // Write watches a write or flush, and counts its error.
@@ -223,6 +229,10 @@ func (m *Meter) fill(out *originapi.VM) {
 	out.Reads, out.SlowReads, out.FailedReads, out.ReadMax = m.micros.TotalCount(), m.slow, m.failed, m.longest
 	out.FailedWrites, out.Failure = m.failedWrites, m.failure
 	out.Waiting, out.WaitingFor = len(m.waiting), m.waiting.age()
+	if late := m.waiting.late(); late > 0 { // whatever becomes of them, and even if this report is the node's last
+		out.Reads, out.SlowReads, out.ReadMax = out.Reads+late, out.SlowReads+late, max(out.ReadMax, m.waiting.age())
+	}
+	out.UnansweredReads, out.UnansweredFor = m.unanswered, m.unansweredFor
 	out.ReadP50 = min(time.Duration(m.micros.ValueAtQuantile(50))*time.Microsecond, m.longest)
 	out.ReadP99 = min(time.Duration(m.micros.ValueAtQuantile(99))*time.Microsecond, m.longest)
 }
@@ -240,25 +250,22 @@ func (m *Meter) Admit(admit func() (*clients.Pass, error)) (device.Pass, error) 
 	return meteredPass{pass, m}, nil
 }
 
-// meteredOverlay notes the requests that wait, and the writes that fail. Reads that need not wait pass untouched.
+// meteredOverlay notes the requests for extents and the writes. The device itself tells the meter of reads.
 type meteredOverlay struct {
 	slots.Disk
 	meter *Meter
 }
 
-func (m meteredOverlay) ReadAt(ctx context.Context, p []byte, off int64) error {
-	defer m.meter.endWait(m.meter.waiting.begin(&m.meter.mu))
-	return m.Disk.ReadAt(ctx, p, off)
-}
-
 // Extents counts as a read only if it is late or fails, since it brings the guest no data.
 func (m meteredOverlay) Extents(ctx context.Context, off, length int64, yield func(length int64, zero bool) bool) error {
-	start := m.meter.waiting.begin(&m.meter.mu)
-	defer m.meter.endWait(start)
+	start := m.meter.Begin()
 	err := m.Disk.Extents(ctx, off, length, yield)
-	if took := time.Since(start); ctx.Err() == nil && (err != nil || took > originapi.SlowRead) {
+	took, answered := time.Since(start), err == nil || ctx.Err() == nil
+	late := took > originapi.SlowRead
+	if answered && (late || err != nil) {
 		m.meter.AddRead(0, took, err)
 	}
+	m.meter.End(start, answered || !late)
 	return err
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"swarmboot/internal/disk/overlay"
 	"swarmboot/internal/node/slots"
+	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/health"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
@@ -43,20 +44,58 @@ func TestAPauseOfTheNodeIsNoWaitForItsSources(t *testing.T) {
 	})
 }
 
-func TestAReadThatWaitedForAPausedNodeIsSlow(t *testing.T) {
+// X14: nothing says when a request came that lay in the socket of a paused node.
+func TestAPauseIsReportedByItselfAndLengthensNoRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		totals, pauses := new(Totals), new(health.Pauses) // its pauses are the times in which nobody asks for them
-		waiting, inProgress, idle := newMeter(totals, pauses), newMeter(totals, pauses), newMeter(totals, pauses)
+		boot := func() *Boot {
+			return &Boot{Meter: newMeter(totals), pauses: pauses, since: time.Now(), base: &meteredBase{}}
+		}
+		queued, inProgress, unread := boot(), boot(), boot()
 		pauses.Last()
 		time.Sleep(4 * time.Second)
-		waiting.AddRead(0, time.Millisecond, nil)
-		waiting.AddRead(0, time.Millisecond, nil)
-		inProgress.AddRead(0, 4*time.Second, nil)
-		time.Sleep(time.Second)
-		idle.AddRead(0, time.Millisecond, nil)
-		if got := fmt.Sprint(waiting.slow, inProgress.slow, idle.slow, totals.Reads().Slow(), inProgress.longest); got != "1 1 0 2 4s" {
-			t.Errorf("the slow reads are %s", got)
+		queued.Meter.AddRead(0, time.Millisecond, nil)
+		inProgress.Meter.AddRead(0, 4*time.Second, nil)
+		for b, want := range map[*Boot]string{queued: "0 1ms 3.9s", inProgress: "1 4s 3.9s", unread: "0 0s 3.9s"} {
+			var vm originapi.VM
+			b.Fill(&vm)
+			stall, _ := b.Stall()
+			if got := fmt.Sprint(vm.SlowReads, vm.ReadMax, vm.WaitNode); got != want || stall.Message != "the node did not run for 3.9 s" {
+				t.Errorf("got %s and %q, want %s", got, stall.Message, want)
+			}
 		}
+		if slow := totals.Reads().Slow(); slow != 1 {
+			t.Errorf("%d reads are slow", slow)
+		}
+	})
+}
+
+// N2621: a read was counted only once it was answered.
+func TestAReadIsCountedOnceWhateverBecomesOfIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		totals := new(Totals)
+		m := newMeter(totals)
+		expect := func(when, want string) {
+			var vm originapi.VM
+			m.fill(&vm)
+			all := totals.Reads()
+			if got := fmt.Sprint(vm.Reads, vm.SlowReads, vm.ReadMax, vm.UnansweredReads, vm.UnansweredFor, vm.FailedReads, all.Slow(), all.Unanswered); got != want {
+				t.Errorf("%s: got %s, want %s", when, got, want)
+			}
+		}
+		answered, left := m.Begin(), m.Begin()
+		time.Sleep(time.Second)
+		expect("in time", "0 0 0s 0 0s 0 0 0")
+		time.Sleep(2 * time.Second)
+		brief := m.Begin()
+		expect("late", "2 2 3s 0 0s 0 0 0")
+		m.AddRead(0, time.Since(answered), nil)
+		m.End(answered, true)
+		m.End(brief, false)
+		expect("one answered, and one left at once", "3 2 3s 1 0s 0 1 1")
+		time.Sleep(5 * time.Second)
+		m.End(left, false)
+		expect("at the end", "3 2 8s 2 8s 0 2 2")
 	})
 }
 
@@ -70,7 +109,7 @@ func (indexlessImage) Extents(context.Context, int64, int64, func(int64, bool) b
 }
 
 func TestAFailedBlockStatusIsAFailedRead(t *testing.T) {
-	files, meter := crashfs.New(1), newMeter(new(Totals), new(health.Pauses))
+	files, meter := crashfs.New(1), newMeter(new(Totals))
 	must.Do(overlay.Create(files, "/overlay"))
 	disk := must.Get(overlay.Open(files, "/overlay", indexlessImage{}, overlay.Options{}))
 	defer disk.Close()
@@ -82,7 +121,7 @@ func TestAFailedBlockStatusIsAFailedRead(t *testing.T) {
 
 func TestAHungFlushIsAStallWhileOtherWritesEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		meter := newMeter(new(Totals), nil)
+		meter := newMeter(new(Totals))
 		go meter.Write(func() error { time.Sleep(4 * time.Second); return nil }) //nolint:errcheck // it is nil
 		for second := range 6 {
 			synctest.Wait()

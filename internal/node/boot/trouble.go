@@ -106,12 +106,14 @@ func (b *Boot) Trouble(a originapi.VM) (all []nodeapi.Trouble) {
 func (b *Boot) Stall() (_ nodeapi.Trouble, stalled bool) {
 	m := b.Meter
 	m.mu.Lock()
-	read, since := max(m.tenant.longestRead, m.waiting.age()), m.tenant.since
+	read, unanswered, since := max(m.tenant.longestRead, m.waiting.age()), m.tenant.unansweredFor, m.tenant.since
 	m.mu.Unlock()
 	var message string
 	switch write, paused := m.writes.longestStall(), b.pauses.Between(later(b.since, since), time.Now()); {
 	case paused > 0: // which also lengthens whatever was under way
 		message = fmt.Sprintf("the node did not run for %.1f s", paused.Seconds())
+	case unanswered > originapi.SlowRead && unanswered == read:
+		message = fmt.Sprintf("a read waited for %.1f s, and was never answered", read.Seconds())
 	case read > originapi.SlowRead:
 		message = fmt.Sprintf("a read waited for %.1f s or more", read.Seconds())
 	case write > originapi.SlowRead:

@@ -206,7 +206,7 @@ func (t *Table) serve(v *vm, b *boot.Boot) (*vm, error) {
 		}
 		devices = append(devices, device.New(device.Config{
 			Name: nodeapi.ExportName(record.Name, d.Name), Disk: b.Meter.Disk(slots.NewDisk(disk, slot, d.Size)), ReadOnly: record.ReadOnly || record.Kept,
-			Admit: admit, OnRequest: t.config.OnRequest, OnRead: b.Meter.AddRead, OnDrop: dropped, OnRefusal: b.Meter.AddRefusal,
+			Admit: admit, OnRequest: t.config.OnRequest, OnRead: b.Meter.AddRead, Waits: b.Meter, OnDrop: dropped, OnRefusal: b.Meter.AddRefusal,
 			OnChange: t.recalling(record.Name, t.socket(record, slot)), OnTurn: b.Meter.AddWait, Budget: t.requests, Log: t.log.With("vm", record.Name),
 		}))
 	}

@@ -10,6 +10,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/node/clients"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/health"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/swarm/cache"
 	"swarmboot/internal/swarm/grid"
@@ -56,6 +57,7 @@ type Status struct {
 	Members        int             `json:"members"`
 	Origins        []string        `json:"origins"` // those that the node is checked in with
 	Reads          originapi.Reads `json:"reads"`
+	Pause          health.Pause    `json:"pause,omitzero"` // the node's last of over 2 s
 	FromPeers      int64           `json:"from_peers"`
 	FromOrigins    int64           `json:"from_origins"`
 	FromOtherRacks int64           `json:"from_other_racks"`

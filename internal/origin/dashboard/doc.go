@@ -30,8 +30,11 @@
 //   - Peers, or the disk, while a read waited for other hosts or for the host's own cache.
 //
 // A node that is paused or down cannot time reads, or tell whether the guest wanted its disk meanwhile. It measures that stall to within
-// half a second. After a restart, the stall lasts until the guest reconnects, unless it does so later than QEMU's next try. After a pause,
-// each disk that has reads waiting counts the first of them as having waited for all of the pause.
+// half a second. After a restart, the stall lasts until the guest reconnects, unless it does so later than QEMU's next try. A pause is
+// reported for every disk of the node, and is not counted among the reads over 2 s.
+//
+// A read that is never answered counts with its wait until its client left. One that is still waiting counts once it is late.
+// A VM whose job ends badly after any such wait of over 2 s has ended in trouble, so that the job does not get the blame.
 //
 // # An origin's problems
 //

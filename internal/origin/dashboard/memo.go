@@ -63,7 +63,7 @@ func (w *Watcher) Memos() []Memo {
 			memo.Disks = append(memo.Disks, disk)
 		}
 		for _, vm := range h.vms {
-			if vm.Failed() || vm.Interrupted || vm.WaitNode > originapi.SlowRead || vm.Booting {
+			if vm.letDown() || vm.WaitNode > originapi.SlowRead || vm.Booting {
 				memo.VMs = append(memo.VMs, MemoVM{*vm, vm.carried})
 			}
 		}

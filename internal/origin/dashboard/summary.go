@@ -50,7 +50,7 @@ func (w *Watcher) View(query originapi.WatchQuery) View {
 		switch {
 		case vm.Ended:
 			ended = append(ended, vm)
-		case vm.Failed() || vm.stuck() || vm.Interrupted || vm.refused():
+		case vm.Failed() || vm.stuck() || vm.GaveUp() || vm.Interrupted || vm.refused():
 			v.Failing = append(v.Failing, *vm)
 		case vm.stranded():
 			stranded = append(stranded, *vm)

@@ -137,8 +137,8 @@ func (vm VM) WriteText(w io.Writer) {
 	}
 	fmt.Fprintf(w, "VM %s on %s, image %s, attached %s\n", plain(vm.Name), plain(vm.Host), plain(vm.Image), vm.Since().Local().Format(time.DateTime))
 	fmt.Fprintf(w, "  boot    %s, %s\n", vm.BootTime(), vm.State())
-	fmt.Fprintf(w, "  reads   %d: median %s, p99 %s, worst %s; %d over 2 s, %d failed\n",
-		vm.Reads, Span(vm.ReadP50), Span(vm.ReadP99), Span(vm.ReadMax), vm.SlowReads, vm.FailedReads)
+	fmt.Fprintf(w, "  reads   %d: median %s, p99 %s, worst %s; %d over 2 s, %d failed, %d never answered\n",
+		vm.Reads, Span(vm.ReadP50), Span(vm.ReadP99), Span(vm.ReadMax), vm.SlowReads, vm.FailedReads, vm.UnansweredReads)
 	fmt.Fprintf(w, "  waited  %s for peers, %s for origins, %s for the local disk, %s for its node, %s in attach\n",
 		Span(vm.WaitPeer), Span(vm.WaitOrigin), Span(vm.WaitDisk), Span(vm.waitForNode()), Span(vm.WaitAttach))
 	if trouble := vm.Trouble(); trouble != "" {

@@ -42,11 +42,15 @@ type View struct {
 type LastTrouble struct {
 	LastSlowRead time.Time `json:"last_slow_read,omitzero"`
 	LastFailure  time.Time `json:"last_failure,omitzero"`
+	LastPause    time.Time `json:"last_pause,omitzero"` // of a node
 }
 
 func (t *LastTrouble) add(host Incidents) {
 	if host.SlowRead.After(t.LastSlowRead) {
 		t.LastSlowRead = host.SlowRead
+	}
+	if host.Paused.After(t.LastPause) {
+		t.LastPause = host.Paused
 	}
 	if host.Failed.After(t.LastFailure) {
 		t.LastFailure = host.Failed

@@ -54,7 +54,7 @@ func (vm *VM) restarted() {
 // detached settles a boot by the VM's last figures. A guest that left of its own accord had done all the booting that it wanted.
 func (vm *VM) detached() {
 	unread := vm.Reads == 0 && vm.Boot == 0 // a boot begins with the attach
-	vm.Booting = (vm.Booting || unread) && (vm.Outcome.Abrupt() || vm.Stuck())
+	vm.Booting = (vm.Booting || unread) && (vm.Outcome.Abrupt() || vm.Stuck() || vm.GaveUp())
 	vm.Interrupted = vm.Interrupted && vm.Outcome != originapi.JobPassed
 }
 
@@ -69,6 +69,7 @@ func (vm *VM) update(now originapi.VM) (read bool) {
 		now.WaitPeer, now.WaitOrigin = now.WaitPeer+was.WaitPeer, now.WaitOrigin+was.WaitOrigin
 		now.WaitDisk, now.WaitNode = now.WaitDisk+was.WaitDisk, max(now.WaitNode, was.WaitNode)
 		now.WaitAttach, now.WaitPaused = max(now.WaitAttach, was.WaitAttach), now.WaitPaused+was.WaitPaused
+		now.UnansweredReads, now.UnansweredFor = now.UnansweredReads+was.UnansweredReads, max(now.UnansweredFor, was.UnansweredFor)
 		now.Failure = cmp.Or(now.Failure, was.Failure)
 		forgotten := now.Boot < was.Boot && !now.Copy
 		vm.Interrupted = was.Booting && forgotten && now.Reads == was.Reads
@@ -92,11 +93,16 @@ func (vm VM) refused() bool { return vm.Refused && !vm.Ended }
 
 func (vm VM) stranded() bool { return vm.Booting && vm.HostMissing }
 
+// letDown reports whether the farm failed the guest, or kept it waiting too long before its job came to a bad end.
+func (vm VM) letDown() bool {
+	return vm.Failed() || vm.Interrupted || vm.Stuck() || vm.GaveUp() || vm.Outcome.Abrupt() && max(vm.ReadMax, vm.WaitNode) > originapi.SlowRead
+}
+
 // endedInTrouble returns the latest of the ended VMs that the farm failed, the latest first.
 func endedInTrouble(ended []*VM) (vms []*VM) {
 	since := time.Now().Add(-troubleLife)
 	for _, vm := range ended {
-		if (vm.Failed() || vm.Interrupted || vm.Stuck()) && vm.EndedAt.After(since) {
+		if vm.letDown() && vm.EndedAt.After(since) {
 			vms = append(vms, vm)
 		}
 	}
@@ -136,7 +142,7 @@ var abruptEnds = map[originapi.Outcome]string{
 	originapi.JobFailed: "its job failed", originapi.JobVanished: "its job was killed", originapi.Forced: "it was detached by force",
 }
 
-// Trouble says what has gone wrong for the guest, if anything.
+// Trouble says what has gone wrong for the guest, if anything. The farm's part comes first, and the job's end never stands alone beside a long wait.
 func (vm VM) Trouble() string {
 	var parts []string
 	if vm.Failed() {
@@ -151,21 +157,27 @@ func (vm VM) Trouble() string {
 	if vm.Interrupted {
 		parts = append(parts, "its node went down during its boot, and the guest has read nothing since")
 	}
-	if vm.stuck() {
+	switch {
+	case vm.stuck():
 		parts = append(parts, "a read has waited for "+Span(vm.WaitingFor))
-	} else if vm.Ended && vm.Stuck() {
+	case vm.Ended && vm.Stuck():
 		parts = append(parts, "it ended while a read had waited for "+Span(vm.WaitingFor))
+	case vm.Outcome.Abrupt() && vm.ReadMax > max(originapi.SlowRead, vm.UnansweredFor):
+		parts = append(parts, "a read waited for "+Span(vm.ReadMax))
 	}
-	if vm.Booting || vm.Interrupted {
-		if how, abrupt := abruptEnds[vm.Outcome]; abrupt {
-			parts = append(parts, how)
-		}
+	if vm.GaveUp() {
+		parts = append(parts, "a read was never answered, and its guest gave up after "+Span(vm.UnansweredFor))
 	}
 	if vm.heldUp() {
 		parts = append(parts, "held up for "+Span(vm.WaitAttach)+" in attach")
 	}
 	if vm.WaitNode > originapi.SlowRead {
 		parts = append(parts, fmt.Sprintf("stalled for %.0f s while its node was paused or down", vm.WaitNode.Seconds()))
+	}
+	if how, abrupt := abruptEnds[vm.Outcome]; abrupt && vm.letDown() {
+		parts = append(parts, "then "+how)
+	} else if abrupt && vm.Booting {
+		parts = append(parts, how)
 	}
 	return strings.Join(parts, "; ")
 }

@@ -214,6 +214,10 @@ type VM struct {
 	WaitPeer    time.Duration `json:"wait_peer_ns"`
 	WaitOrigin  time.Duration `json:"wait_origin_ns"`
 	WaitDisk    time.Duration `json:"wait_disk_ns"`
+	// UnansweredReads are those whose client left first, and UnansweredFor is the longest of their waits.
+	// Reads, SlowReads and ReadMax include them, and also the reads in progress that are already slow.
+	UnansweredReads int64         `json:"unanswered_reads,omitempty"`
+	UnansweredFor   time.Duration `json:"unanswered_ns,omitempty"`
 	// WaitNode is the longest for which its node was paused or down.
 	WaitNode time.Duration `json:"wait_node_ns,omitempty"`
 	// WaitPaused is the time for which its node was paused while it had a read in progress. The first three waits leave that out.
@@ -287,6 +291,9 @@ func (vm VM) Failed() bool { return vm.FailedReads+vm.FailedWrites > 0 }
 
 // Stuck reports whether a read in progress is already slow.
 func (vm VM) Stuck() bool { return vm.WaitingFor > SlowRead }
+
+// GaveUp reports whether the guest left a slow read behind that was never answered.
+func (vm VM) GaveUp() bool { return vm.UnansweredFor > SlowRead }
 
 // Matches reports whether the disk has this image or tag. Any disk matches "".
 func (vm VM) Matches(image string) bool {

@@ -27,9 +27,10 @@ var LatencyBounds = [...]time.Duration{
 
 // Reads counts guests' reads. Unlike quantiles, these can be summed over hosts and over time.
 type Reads struct {
-	ByLatency [len(LatencyBounds) + 1]int64 `json:"by_latency"`
-	Failed    int64                         `json:"failed"`
-	Seconds   float64                       `json:"seconds"` // what they took together
+	ByLatency  [len(LatencyBounds) + 1]int64 `json:"by_latency"`
+	Failed     int64                         `json:"failed"`
+	Unanswered int64                         `json:"unanswered,omitempty"` // their clients left first; ByLatency has them with their waits
+	Seconds    float64                       `json:"seconds"`              // what they took together
 }
 
 // Slow counts the reads that took longer than SlowRead.
@@ -41,6 +42,7 @@ func (r Reads) Plus(sign int64, other Reads) Reads {
 		r.ByLatency[i] += sign * count
 	}
 	r.Failed += sign * other.Failed
+	r.Unanswered += sign * other.Unanswered
 	r.Seconds += float64(sign) * other.Seconds
 	return r
 }
