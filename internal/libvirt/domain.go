@@ -15,6 +15,9 @@ type Domain struct {
 	UUID     string `xml:"uuid"`
 	Metadata struct {
 		Disk *DiskRequest `xml:"urn:swarmboot:libvirt:1 disk"`
+		Run  struct {
+			Stamp string `xml:"stamp,attr"`
+		} `xml:"urn:swarmboot:libvirt:run:1 run"`
 	} `xml:"metadata"`
 	Disks []domainDisk `xml:"devices>disk"`
 	// QEMUArguments may give the guest a disk that libvirt does not know of, and so cannot take a snapshot of.
@@ -51,6 +54,9 @@ func ReadDomain(r io.Reader) (d Domain, err error) {
 	err = xml.NewDecoder(r).Decode(&d)
 	return d, err
 }
+
+// stamp is "" if the domain has none.
+func (d Domain) stamp() string { return d.Metadata.Run.Stamp }
 
 // CheckStart says why a domain that asks for a disk cannot start on a clean one.
 func (d Domain) CheckStart() error {

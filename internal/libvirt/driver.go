@@ -1,8 +1,8 @@
 package libvirt
 
 import (
-	"bytes"
 	"encoding/xml"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,12 +14,16 @@ import (
 	"swarmboot/internal/platform/process"
 )
 
-// Driver is the folder in which libvirt's QEMU driver keeps its state. libvirt does not tell a hook why a domain starts or stops,
-// and a hook that called libvirt would deadlock, so the hook looks there.
-type Driver string
+// Driver is where libvirt's QEMU driver keeps its state. libvirt does not tell a hook why a domain starts or stops,
+// and a hook that waited for a call to libvirt would deadlock, so the hook looks there.
+type Driver struct {
+	URI       string
+	Run       string // the folder for the running domains
+	Snapshots string // has a folder for each domain, with a record of each snapshot
+}
 
-// SystemDriver is that of qemu:///system.
-const SystemDriver Driver = "/run/libvirt/qemu"
+// SystemDriver is the only one under which guests can be saved.
+var SystemDriver = Driver{"qemu:///system", "/run/libvirt/qemu", "/var/lib/libvirt/qemu/snapshot"}
 
 // DomainStatus is what the driver has noted of a domain. It lasts from before the hook `started` until after `stopped`.
 type DomainStatus struct {
@@ -32,10 +36,7 @@ type DomainStatus struct {
 
 // Status reads a domain's status.
 func (d Driver) Status(domain string) (status DomainStatus, _ error) {
-	text, err := os.ReadFile(filepath.Join(string(d), domain+".xml"))
-	if err == nil {
-		err = xml.Unmarshal(text, &status)
-	}
+	err := readXML(filepath.Join(d.Run, domain+".xml"), &status)
 	return status, err
 }
 
@@ -49,51 +50,60 @@ func (s DomainStatus) HasOldMemory() bool {
 	return slices.ContainsFunc(process.Of(s.PID).Arguments(), func(word string) bool { return word == "-incoming" || word == "-loadvm" })
 }
 
-// CheckRestore refuses a file of the domain's memory that the driver has open, if it was written before the last save began.
-// Only its time tells one save's file from another's.
-func (d Driver) CheckRestore(domain Domain, lastSave time.Time) error {
-	for _, file := range d.openFiles() {
-		info, err := os.Stat(file)
-		if err == nil && info.Mode().IsRegular() && writtenBefore(info.ModTime(), lastSave) && isMemoryOf(domain, file) {
-			name, _ := os.Readlink(file) // it is only for the message
-			return fmt.Errorf("%s is older than the domain's last save, at %s, so it does not match the Swarmboot disk; restore that save's file",
-				name, lastSave.Format(time.RFC3339))
-		}
-	}
-	return nil
-}
-
-// openFiles includes those of the driver's helpers, one of which reads a saved file under --bypass-cache.
-func (d Driver) openFiles() (files []string) {
-	text, _ := os.ReadFile(filepath.Join(string(d), "driver.pid")) // without it, no file is found
+// processes returns the driver and its descendants, or none if it does not run.
+func (d Driver) processes() []process.ID {
+	text, _ := os.ReadFile(filepath.Join(d.Run, "driver.pid")) // without it, no number is found
 	pid, err := strconv.Atoi(strings.TrimSpace(string(text)))
 	if err != nil {
 		return nil
 	}
 	driver := process.Of(pid)
-	for _, id := range append(driver.Descendants(), driver) {
+	return append(driver.Descendants(), driver)
+}
+
+// openFiles includes those of the driver's helpers, one of which reads a saved file under --bypass-cache.
+func (d Driver) openFiles() (files []string) {
+	for _, id := range d.processes() {
 		open, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", id.PID)) // the pattern is sound
 		files = append(files, open...)
 	}
 	return files
 }
 
-// writtenBefore allows for a file's time that lags the clock by a tick, or that a copy has cut to whole seconds.
-func writtenBefore(written, moment time.Time) bool {
-	slack := 20 * time.Millisecond
-	if written.Nanosecond() == 0 {
-		slack += time.Second
-	}
-	return written.Add(slack).Before(moment)
+// snapshot is the driver's record of one.
+type snapshot struct {
+	Name   string `xml:"name"`
+	Memory struct {
+		File string `xml:"file,attr"` // "" unless the memory is in a file of its own
+	} `xml:"memory"`
+	Domain Domain `xml:"domain"`
 }
 
-func isMemoryOf(domain Domain, path string) bool {
-	file, err := os.Open(path)
-	if err != nil {
-		return false
+// memorySnapshots returns those with a file of memory that were taken while a domain had the stamp.
+func (d Driver) memorySnapshots(domain, stamp string) (found []snapshot, _ error) {
+	folder := filepath.Join(d.Snapshots, domain)
+	entries, err := os.ReadDir(folder)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
 	}
-	defer file.Close()
-	head := make([]byte, 4096)
-	_, _ = file.ReadAt(head, 0) // what is not read matches nothing
-	return bytes.HasPrefix(head, []byte("LibvirtQemudSave")) && bytes.Contains(head, []byte("<uuid>"+domain.UUID+"</uuid>"))
+	for _, entry := range entries {
+		if filepath.Ext(entry.Name()) != ".xml" {
+			continue
+		}
+		var s snapshot
+		if err := readXML(filepath.Join(folder, entry.Name()), &s); err != nil {
+			return nil, fmt.Errorf("reading libvirt's snapshot %s: %w", entry.Name(), err)
+		} else if s.Memory.File != "" && s.Domain.stamp() == stamp {
+			found = append(found, s)
+		}
+	}
+	return found, nil
+}
+
+func readXML(path string, into any) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return xml.Unmarshal(text, into)
 }

@@ -73,6 +73,17 @@ func (h Hook) prepare(domain Domain) error {
 	if err != nil {
 		return err
 	}
+	if err := h.attach(disk, request); err != nil {
+		return err
+	}
+	if err := disk.NoteInherited(domain.stamp()); err != nil {
+		return err
+	}
+	h.Driver.stamp(domain) // Asked for now, the stamp is first in line when the start ends, and so comes before any save.
+	return nil
+}
+
+func (h Hook) attach(disk hookDisk, request DiskRequest) error {
 	if restoring, err := disk.Restoring(); err != nil {
 		return err
 	} else if !restoring {
@@ -90,12 +101,12 @@ func (h Hook) restore(domain Domain) error {
 	if err != nil {
 		return err
 	}
-	began, saved, err := disk.Saved()
+	last, saved, err := disk.Saved()
 	if !saved {
 		return cmp.Or(err, errors.New("the guest cannot be restored, since this host no longer has its Swarmboot disk; "+
 			"`virsh managedsave-remove` lets the domain boot anew"))
 	}
-	if err := h.Driver.CheckRestore(domain, began); err != nil {
+	if err := h.Driver.checkRestore(h.Domain, domain, last); err != nil {
 		return err
 	}
 	if record, err := disk.record(); err != nil {
@@ -108,7 +119,8 @@ func (h Hook) restore(domain Domain) error {
 
 // started fails a start whose memory does not go with its disk. libvirt calls no restore for a snapshot's memory, and nothing more
 // after a restore that fails early.
-func (h Hook) started(Domain) error {
+func (h Hook) started(domain Domain) error {
+	h.Driver.stamp(domain) // The first request waits for only 30 s, which a large guest's start outlasts.
 	status, err := h.Driver.Status(h.Domain)
 	if err != nil {
 		return ignoreOtherDriver(err)
@@ -143,7 +155,11 @@ func (h Hook) stopped(domain Domain) error {
 	if err != nil {
 		return err
 	}
-	if err := disk.NoteSave(began); err != nil { // release spares a kept disk too
+	inherited, err := disk.Inherited()
+	if err == nil {
+		err = disk.NoteSave(records.Save{Stamp: ownStamp(domain, inherited), Began: began})
+	}
+	if err != nil { // release spares a kept disk too
 		return errors.Join(err, h.Commands.Keep())
 	}
 	return os.Remove(domain.Metadata.Disk.Socket)

@@ -2,6 +2,7 @@ package records
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -11,32 +12,61 @@ import (
 )
 
 // SavedGuest notes that a guest's memory has been saved, and counts on its disk. libvirt's hook keeps these notes itself, since the node
-// may be down by the time that a save ends. They lie in the VM's folder, and so end with the disk. They are empty, and
-// so fit on a full device.
+// may be down by the time that a save ends. They lie in the VM's folder, and so end with the disk. Each is a symbolic link with a short
+// text for its target, which takes no block and so fits on a full device. None is ever followed.
 type SavedGuest struct {
-	vms              *VMs
-	saved, restoring string
+	vms                         *VMs
+	saved, restoring, inherited string
+}
+
+// Save is the one that matches a disk.
+type Save struct {
+	Stamp string // which the save's file holds too; see package libvirt
+	Began time.Time
 }
 
 // SavedGuest touches no file.
 func (s *VMs) SavedGuest(name string) SavedGuest {
-	return SavedGuest{s, filepath.Join(s.dir, name, "saved"), filepath.Join(s.dir, name, "restoring")}
+	in := func(note string) string { return filepath.Join(s.dir, name, note) }
+	return SavedGuest{s, in("saved"), in("restoring"), in("inherited")}
 }
 
-// Saved reports whether the guest is saved, and when that save began.
-func (g SavedGuest) Saved() (began time.Time, _ bool, _ error) { return readNote(g.saved) }
+// Saved reports whether the guest is saved, and by which save.
+func (g SavedGuest) Saved() (_ Save, saved bool, _ error) {
+	stamp, began, saved, err := readNote(g.saved)
+	if saved && stamp == "" { // 0.6.0 noted only the time, so no file has this stamp until an operator vouches for one
+		stamp = fmt.Sprint(began.UnixMilli())
+	}
+	return Save{stamp, began}, saved, err
+}
+
+// Inherited returns the stamp that the domain already had when it last started, or "".
+func (g SavedGuest) Inherited() (string, error) {
+	stamp, _, _, err := readNote(g.inherited)
+	return stamp, err
+}
+
+// NoteInherited takes "" for none.
+func (g SavedGuest) NoteInherited(stamp string) error {
+	if was, err := g.Inherited(); err != nil || was == stamp {
+		return err
+	} else if stamp == "" {
+		return removeNote(g.inherited)
+	}
+	return g.note(g.inherited, stamp, time.Now())
+}
 
 // Restoring reports whether the start that is under way is a restore.
 func (g SavedGuest) Restoring() (bool, error) {
-	_, noted, err := readNote(g.restoring)
+	_, _, noted, err := readNote(g.restoring)
 	return noted, err
 }
 
 // NoteSave is durable.
-func (g SavedGuest) NoteSave(began time.Time) error { return g.note(g.saved, began) }
+func (g SavedGuest) NoteSave(save Save) error { return g.note(g.saved, save.Stamp, save.Began) }
 
 // BeginRestore holds until EndRestore or Forget.
-func (g SavedGuest) BeginRestore() error { return g.note(g.restoring, time.Now()) }
+func (g SavedGuest) BeginRestore() error { return g.note(g.restoring, "yes", time.Now()) }
 
 // EndRestore leaves the guest saved.
 func (g SavedGuest) EndRestore() error { return removeNote(g.restoring) }
@@ -47,27 +77,28 @@ func (g SavedGuest) Forget() error {
 }
 
 // note follows no link at the path, since root calls it in a folder of the node's user.
-func (g SavedGuest) note(path string, at time.Time) error {
+func (g SavedGuest) note(path, text string, at time.Time) error {
 	if err := removeNote(path); err != nil {
 		return err
-	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
+	} else if err := os.Symlink(text, path); err != nil {
 		return err
 	}
-	stamp := unix.NsecToTimeval(at.UnixNano())
-	return errors.Join(unix.Futimes(int(file.Fd()), []unix.Timeval{stamp, stamp}), file.Sync(), file.Close(), g.vms.disk.SyncDir(filepath.Dir(path)))
+	when := unix.NsecToTimeval(at.UnixNano())
+	return errors.Join(unix.Lutimes(path, []unix.Timeval{when, when}), g.vms.disk.SyncDir(filepath.Dir(path)))
 }
 
-// readNote finds none for a user who may not enter the folder, and so has made none.
-func readNote(path string) (at time.Time, noted bool, _ error) {
+// readNote finds none for a user who may not enter the folder, and so has made none. A note of 0.6.0 is an empty file, and has no text.
+func readNote(path string) (text string, at time.Time, noted bool, err error) {
 	info, err := os.Lstat(path)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
-		return at, false, nil
+		return "", at, false, nil
 	} else if err != nil {
-		return at, false, err
+		return "", at, false, err
 	}
-	return info.ModTime(), true, nil
+	if !info.Mode().IsRegular() {
+		text, err = os.Readlink(path)
+	}
+	return text, info.ModTime(), err == nil, err
 }
 
 func removeNote(path string) error {

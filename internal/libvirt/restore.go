@@ -1,0 +1,79 @@
+package libvirt
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"swarmboot/internal/node/records"
+)
+
+// clockTick is more than the time by which a file's times can lag the clock.
+const clockTick = 20 * time.Millisecond
+
+// checkRestore fails unless the memory that the driver is about to restore is that of the disk's last save. given is the XML that the
+// hook got. It is the file's own, unless `virsh restore --xml` has replaced it, so it counts only if the file cannot be seen.
+func (d Driver) checkRestore(name string, given Domain, last records.Save) error {
+	snapshots, err := d.memorySnapshots(name, last.Stamp)
+	if err != nil {
+		return err
+	}
+	seen := false
+	for _, path := range d.openFiles() {
+		file, err := openMemory(path)
+		if err != nil { // it is some other file, or has been closed
+			continue
+		}
+		if file.domain.UUID == given.UUID {
+			seen, err = true, file.check(last, snapshots)
+		}
+		if file.Close(); err != nil {
+			return err
+		}
+	}
+	if seen {
+		return nil
+	} else if len(snapshots) > 0 {
+		return snapshots[0].doubt("the file", errors.New("only a regular file can be compared"))
+	}
+	return checkStamp("the file", given.stamp(), last)
+}
+
+func (m memoryFile) check(last records.Save, snapshots []snapshot) error {
+	if err := checkStamp(m.name, m.domain.stamp(), last); err != nil {
+		return err
+	}
+	for _, s := range snapshots {
+		earlier, err := openMemory(s.Memory.File)
+		if err != nil {
+			return s.doubt(m.name, err)
+		}
+		differs, err := m.differsFrom(earlier)
+		if earlier.Close(); err != nil {
+			return s.doubt(m.name, err)
+		} else if !differs {
+			return fmt.Errorf("%s has the memory of the snapshot %q, which does not match the Swarmboot disk; restore the last save's file", m.name, s.Name)
+		}
+	}
+	// This is for a snapshot of which libvirt has no record. Some file systems keep only whole seconds.
+	if began := last.Began.Add(-clockTick); m.changed.Before(began) && (m.changed.Nanosecond() != 0 || m.changed.Unix() < began.Unix()) {
+		return fmt.Errorf("%s has not changed since before the domain's last save began, at %s, so it has a snapshot's memory, which does not match "+
+			"the Swarmboot disk; restore that save's file", m.name, last.Began.Format(time.RFC3339))
+	}
+	return nil
+}
+
+func checkStamp(file, stamp string, last records.Save) error {
+	if stamp == last.Stamp {
+		return nil
+	}
+	return fmt.Errorf("%s does not have the stamp of the domain's last save, so it may not match the Swarmboot disk; restore the file that was saved at %s. "+
+		"That file lacks the stamp only after `virsh save --xml`, an upgrade from 0.6.0, or a start without virsh. Once you are sure that it is the one, use "+
+		"`virsh save-image-edit` or `managedsave-edit` to make <run xmlns='%s' stamp='%s'/> the only such element in its <metadata>",
+		file, last.Began.Format(time.RFC3339), stampNamespace, last.Stamp)
+}
+
+func (s snapshot) doubt(file string, cause error) error {
+	return fmt.Errorf("%s may have the memory of the snapshot %q, which would not match the Swarmboot disk, and comparing it with %s failed: %w. "+
+		"If it is the last save's file, `virsh snapshot-delete --metadata` lets it be restored", file, s.Name, s.Memory.File, cause)
+}
