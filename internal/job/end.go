@@ -132,6 +132,7 @@ func (j *Job) report(signalled context.Context, request nodeapi.Detach) (nodeapi
 		trouble.jobFailed(tries > 1 || errors.Is(err, nodeapi.NodeDown))
 	}
 	trouble.see(result.Disk)
+	trouble.sumUpStall()
 	switch {
 	case err != nil:
 	case result.Kept != nil:

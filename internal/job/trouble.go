@@ -42,6 +42,8 @@ type troubleLog struct {
 	// unheard holds from the node's going until the guest is seen to be back.
 	unheard bool
 	guests  []clients.Client // before the node went
+
+	restarted bool // so the node knows of only a part of the job
 }
 
 func newTroubleLog(log *slog.Logger, vm string) *troubleLog {
@@ -123,6 +125,19 @@ func (l *troubleLog) look(ctx context.Context, node nodeapi.Client, id string) e
 	return err
 }
 
+// sumUpStall gives the whole length of a wait that was told while it still went on. It is for the end of the job.
+func (l *troubleLog) sumUpStall() {
+	isStall := func(t nodeapi.Trouble) bool { return t.Kind == nodeapi.Stall && !t.Earlier }
+	if l.disk == nil || l.restarted {
+		return
+	}
+	told, last := slices.IndexFunc(l.told, isStall), slices.IndexFunc(l.disk.Trouble, isStall)
+	if told >= 0 && last >= 0 && l.told[told] != l.disk.Trouble[last] {
+		l.told[told] = l.disk.Trouble[last]
+		l.log.Warn("the job's worst stall", "vm", l.vm, "why", l.told[told].Message)
+	}
+}
+
 // socketIsNew reports whether the control socket has been replaced since the last call.
 func (l *troubleLog) socketIsNew() bool {
 	info, err := os.Stat(l.socket)
@@ -138,7 +153,7 @@ func (l *troubleLog) noteBreak() {
 	if went, renewed := l.nodeWent.Swap(false), l.socketIsNew(); !went && !renewed || l.unheard {
 		return
 	}
-	l.unheard, l.guests = true, nil
+	l.unheard, l.guests, l.restarted = true, nil, true
 	if l.disk != nil {
 		l.guests = l.disk.Processes
 	}

@@ -373,6 +373,12 @@ func (m *meteredBase) lastWait() time.Time {
 func (m *meteredBase) addWaits(out *originapi.VM) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	out.WaitPeer, out.WaitOrigin, out.WaitDisk = out.WaitPeer+m.waits.spent[0], out.WaitOrigin+m.waits.spent[1], out.WaitDisk+m.waits.spent[2]
-	out.WaitPaused += m.waits.paused
+	w := m.waits
+	if m.waiting.late() > 0 { // As in the swarm, a wait is the origins' until a piece comes and says otherwise.
+		counts := w.counted
+		counts[1] += int64(m.waiting.age())
+		w.add(m.waiting[0], time.Now(), counts, m.pauses)
+	}
+	out.WaitPeer, out.WaitOrigin, out.WaitDisk = out.WaitPeer+w.spent[0], out.WaitOrigin+w.spent[1], out.WaitDisk+w.spent[2]
+	out.WaitPaused += w.paused
 }

@@ -34,6 +34,7 @@
 // reported for every disk of the node, and is not counted among the reads over 2 s.
 //
 // A read that is never answered counts with its wait until its client left. One that is still waiting counts once it is late.
+// Both count against the origins, which a late piece is always asked of.
 // A VM whose job ends badly after any such wait of over 2 s has ended in trouble, so that the job does not get the blame.
 //
 // # An origin's problems

@@ -52,6 +52,9 @@ func Check(r *Record) Verdict {
 	for _, b := range r.Builds {
 		c.build(b)
 	}
+	for _, a := range r.Accounts {
+		c.account(a)
+	}
 	c.peers()
 	c.usage()
 	for _, c.Record = range r.histories() {

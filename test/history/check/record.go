@@ -22,6 +22,7 @@ type Record struct {
 	Disks          []*Disk
 	Jobs           []*Job
 	Builds         []*Build
+	Accounts       []*Account
 	Pieces         []uint64 // the keys of the pieces of images whose publish or commit succeeded, in the order that they became known
 	Private        []uint64 // keys that guests' writes would have, if they were pieces
 	Abandoned      []uint64 // the keys of pieces with guests' writes that a failed commit made
