@@ -164,6 +164,7 @@ Entries name releases by commit or by order:
 | [disk-ledger](disk-ledger.md) | A job's disk is published only on the node's durable word that no request failed. | Yes. |
 | [job-verdicts](job-verdicts.md) | A job that leaves a guest on its disk has failed, a dropped guest is trouble, and placeholders belong to the innermost `run`. | Yes. |
 | [disk-at-a-path](disk-at-a-path.md) | A lasting socket is a link and a fence. A file is FUSE in a process of its own, connected while the file is open. | Yes. |
+| [stamped-saves](stamped-saves.md) | Each run of a libvirt domain gets a random stamp in its XML, by which its save is matched to the disk. | Yes. |
 | [several-disks](several-disks.md) | A VM's disks are slots of one overlay, under one record, so they have one life. | Yes. |
 | [commit](commit.md) | The command, and not the node, publishes a disk, and reads only what changed. | Yes. |
 | [waiting-for-images](waiting-for-images.md) | Jobs wait for an image by one long poll for each host, which is only a hint. | Yes. |
@@ -191,6 +192,7 @@ Entries name releases by commit or by order:
 | [early-publish](early-publish.md) | With `--early`, pieces wait in a spool on the publisher's disk, and origins pull what guests ask for. | Yes. |
 | [reading-the-change](reading-the-change.md) | An overlay or a reflink copy is read only around its changes, until its cuts meet those of its base. | Yes. |
 | [reading-images](reading-images.md) | Swarmboot reads qcow2 itself, and refuses input that is ambiguous, in use or unproven. | Yes. |
+| [sources-apart](sources-apart.md) | Opening and proving a source is one package, and cutting it is another. | Yes. |
 | [sources](sources.md) | `publish` unpacks files and pulls container disks, and `xz` is an outside program. | Yes. [judging-sources](judging-sources.md) changed the rules for bombs and ambiguous files. |
 | [proving-sources](proving-sources.md) | Bytes get a name only by a checksum, the kernel's guarantee, or two readings that agree. | Yes. |
 | [checking-foreign-formats](checking-foreign-formats.md) | The publisher checks other hypervisors' tables before QEMU reads them. | Yes. |
@@ -253,6 +255,7 @@ Entries name releases by commit or by order:
 | [monitoring](monitoring.md) | Metrics are written without a library, and the origin renders the live page. | Yes. |
 | [honest-figures](honest-figures.md) | Figures count what has not finished, and a boot ends at a lull. | Yes. [live-page](live-page.md) adds that a job's end ends its boot. |
 | [blame](blame.md) | A wait counts against the attach, the node, the origins, the peers or the disk, and a storm that is known in part says so. | Yes. |
+| [unanswered-reads](unanswered-reads.md) | A read counts whether or not it is answered, and a pause of the node is reported by itself. | Yes. |
 | [live-page](live-page.md) | An image's boots are shown storm by storm, and trouble outlasts a restart. | Yes. |
 
 ## Code, the lab and tests

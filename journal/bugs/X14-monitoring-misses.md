@@ -27,7 +27,7 @@ origin keeps boots' figures in memory. `verify` counted only sound records of li
 
 The first is an estimate, and no exact figure exists: neither a Unix stream socket nor a virtqueue says when a request came. A read
 that came late in the pause is charged with all of it, and those that queued behind the first are not charged. That part is open,
-and `test/system/monitoring/counts-paused-nodes-late-reads.sh` shows both errors. The host is rightly `slow` either way.
+and a script showed both errors, until 0.7.0 [dropped the estimate](../unanswered-reads.md). The host is rightly `slow` either way.
 
 The kernel gives no time of arrival either: on Linux 7.3, `SO_TIMESTAMPNS` and `SO_TIMESTAMPING` yield nothing on a Unix stream socket. The
 former works with `SOCK_SEQPACKET`, which no hypervisor dials.

@@ -1,29 +1,29 @@
-#!/bin/bash
+#!/usr/bin/env bash
 # N2604, promise 1: an earlier save that was copied back with a plain cp ran its memory on a later disk, and a sound one with an old time was refused.
 # Cause: the hook told saves apart by their files' times.
-# shellcheck source=test/system/lib/libvirt.bash
-. "$(dirname "$0")/../lib/libvirt.bash"
+. "${LIB:?}/preamble.bash"
+. "$LIB/libvirt.bash"
 put() { io "write -P $1 0 64k" && io flush || exit 2; }
-refused() { # what the file is, and a command of virsh
+is_refused() { # what the file is, and a command of virsh
   virsh -q "${@:2}" 2>said && wrong "$1 runs on a later disk"
-  grep -q 'does not have the stamp' said || { cat said; exit 2; }
+  grep -q 'does not have the stamp' said || broken "it failed for another reason"
 }
 restored() { virsh -q "${@:3}" && io "read -P $2 0 64k" || wrong "$1 cannot be restored"; }
 managed=/var/lib/libvirt/qemu/save/web.save
 
 domain web /run/vms/web.sock && virsh -q save web "$W/first-boot" && virsh -q start web || exit 2
 put 1; virsh -q save web "$W/first" && cp first-boot copy || exit 2
-refused "another boot's save" restore "$W/copy"
+is_refused "another boot's save" restore "$W/copy"
 cp first copy && touch -d 2001-01-01 copy || exit 2
 restored "a copy with an old time" 1 restore "$W/copy"
 
 put 2; virsh dumpxml --migratable web >live.xml && virsh dumpxml --inactive web >inactive.xml && virsh -q save web "$W/second" && cp first copy || exit 2
-refused "a copy of an earlier save" restore "$W/copy"
-refused "an earlier save under the last run's XML" restore "$W/copy" --xml live.xml
+is_refused "a copy of an earlier save" restore "$W/copy"
+is_refused "an earlier save under the last run's XML" restore "$W/copy" --xml live.xml
 restored "the last save under the domain's own XML" 2 restore "$W/second" --xml inactive.xml
 
 put 3; virsh -q managedsave web && mv $managed third && cp second $managed || exit 2
-refused "an earlier save in the place of a managed one" start web
+is_refused "an earlier save in the place of a managed one" start web
 cp third $managed || exit 2
 restored "a managed save that was copied back" 3 start web
 
@@ -32,7 +32,7 @@ virsh -q save web "$W/fourth" && mv "$(command -v virsh)" /run/hidden-virsh || e
 virsh() { /run/hidden-virsh "$@"; }
 restored "a save, without virsh," 3 restore "$W/fourth"
 put 5; virsh -q save web "$W/fifth" && cp fourth copy || exit 2
-refused "an earlier save with the same stamp" restore "$W/copy"
+is_refused "an earlier save with the same stamp" restore "$W/copy"
 element=$(grep -o '<run [^>]*>' said) && virsh save-image-dumpxml "$W/fifth" | sed "s|<swarmbootrun:run [^>]*>|$element|" >vouched.xml || exit 2
 virsh -q save-image-define "$W/fifth" vouched.xml || exit 2
 restored "a save that an operator has vouched for" 5 restore "$W/fifth"
