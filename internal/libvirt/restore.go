@@ -27,7 +27,8 @@ func (d Driver) checkRestore(name string, given Domain, last records.Save) error
 		if file.domain.UUID == given.UUID {
 			seen, err = true, file.check(last, snapshots)
 		}
-		if file.Close(); err != nil {
+		file.Close()
+		if err != nil {
 			return err
 		}
 	}
@@ -49,7 +50,8 @@ func (m memoryFile) check(last records.Save, snapshots []snapshot) error {
 			return s.doubt(m.name, err)
 		}
 		differs, err := m.differsFrom(earlier)
-		if earlier.Close(); err != nil {
+		earlier.Close()
+		if err != nil {
 			return s.doubt(m.name, err)
 		} else if !differs {
 			return fmt.Errorf("%s has the memory of the snapshot %q, which does not match the Swarmboot disk; restore the last save's file", m.name, s.Name)

@@ -195,7 +195,8 @@ func (in *Input) openQcow2(ctx context.Context, l *layer) (disk, int64, error) {
 	case q.backingName == "" || in.config.ownDataOnly:
 	case in.config.OpenBase != nil:
 		var base Base
-		if base, err = in.config.OpenBase(ctx); err == nil {
+		base, err = in.config.OpenBase(ctx)
+		if err == nil {
 			q.backing, q.backingSize, in.hasBase = base.Disk, base.Size, true
 			err = in.proveBase(ctx, l, q.qcow2Header, base)
 		}
