@@ -5,15 +5,13 @@ package system
 import (
 	"context"
 	"flag"
-	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -45,15 +43,14 @@ var (
 	// Turn it on where nothing else uses the cores, as CI's lane does. See journal/ci-lanes.md.
 	runTimed = flag.Bool("timed", false, "run the scripts that need cores of their own, instead of the others")
 	program  = flag.String("program", "", "test the program at this absolute path, instead of building the checkout")
-	together = flag.Int("together", max(2, runtime.NumCPU()/2), "how many scripts run at once")
+	together = flag.Int("together", max(3, runtime.NumCPU()), "how many scripts run at once; they mostly wait")
 )
 
 func TestMain(m *testing.M) {
 	sandbox.Keep()
-	releases = must.Get(os.MkdirTemp("", "releases"))
-	code := rigtest.Main{M: m}.Run()
-	must.Do(os.RemoveAll(releases))
-	os.Exit(code)
+	flag.Parse()
+	must.Do(flag.Set("test.parallel", strconv.Itoa(*together)))
+	os.Exit(rigtest.Main{M: m}.Run())
 }
 
 type script struct{ name, text string }
@@ -102,7 +99,6 @@ func TestTheKnownIssuesAreThoseWithAScript(t *testing.T) {
 // TestScripts makes a test of each script. Those that run alone come first, while no test is parallel yet.
 func TestScripts(t *testing.T) {
 	rigtest.NeedRoot(t)
-	places := make(chan struct{}, *together)
 	for _, s := range scripts() {
 		t.Run(s.name, func(t *testing.T) {
 			if s.needsQuietCores() != *runTimed {
@@ -111,8 +107,6 @@ func TestScripts(t *testing.T) {
 			if !s.is(alone) {
 				t.Parallel()
 			}
-			places <- struct{}{}
-			defer func() { <-places }()
 			if s.is(openBug) || s.is(statedLimit) {
 				s.expectFailure(t)
 			} else {
@@ -162,8 +156,9 @@ func (s script) run(t *testing.T) (code int, output string) {
 	if binary == "" {
 		binary = rigtest.Binary(t)
 	}
-	for _, named := range releaseCall.FindAllStringSubmatch(s.text, -1) {
-		must.Pass(t, buildRelease(named[1]))
+	env := []string{"SB=" + binary, "SRC=" + checkout, "LIB=" + must.Get(filepath.Abs("lib"))}
+	for _, call := range releaseCall.FindAllStringSubmatch(s.text, -1) {
+		env = append(env, "RELEASE_"+call[1]+"="+rigtest.Release(t, call[1]))
 	}
 	work := must.Get(filepath.EvalSymlinks(must.Get(os.MkdirTemp("", "sb")))) // short, since scripts put sockets there
 	defer os.RemoveAll(work)
@@ -173,7 +168,7 @@ func (s script) run(t *testing.T) (code int, output string) {
 	ctx, cancel := context.WithTimeout(t.Context(), scriptTime)
 	defer cancel()
 	cmd := sandbox.Command(ctx, checkout, work, "bash", must.Get(filepath.Abs(s.name+".sh")))
-	cmd.Env = append(cmd.Environ(), "SB="+binary, "W="+work, "SRC="+checkout, "LIB="+must.Get(filepath.Abs("lib")), "RELEASES="+releases)
+	cmd.Env = slices.Concat(cmd.Environ(), env, []string{"W=" + work})
 	cmd.Stdout, cmd.Stderr = log, log
 	if err := cmd.Run(); cmd.ProcessState == nil {
 		return sandbox.Broken, err.Error()
@@ -185,21 +180,5 @@ func (s script) run(t *testing.T) (code int, output string) {
 	return code, output
 }
 
-var (
-	releaseCall = regexp.MustCompile(`\brelease[ ("]+([0-9a-f]{7,})\b`)
-	releases    string   // the folder of earlier releases' programs
-	builds      sync.Map // a commit to a function that builds it once
-)
-
-func buildRelease(commit string) error {
-	build, _ := builds.LoadOrStore(commit, sync.OnceValue(func() error {
-		const steps = `mkdir "$0.src" && git archive "$1" | tar x -C "$0.src" && go -C "$0.src" build -trimpath -o "$0" ./cmd/swarmboot`
-		cmd := exec.Command("sh", "-c", steps, filepath.Join(releases, commit), commit)
-		cmd.Dir = root
-		if out, err := cmd.CombinedOutput(); err != nil {
-			return fmt.Errorf("building %s: %w: %s", commit, err, out)
-		}
-		return nil
-	}))
-	return build.(func() error)()
-}
+// releaseCall matches a script's request for an earlier release, which is built before the script's time begins.
+var releaseCall = regexp.MustCompile(`\brelease[ ("]+([0-9a-f]{7,})\b`)

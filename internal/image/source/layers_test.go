@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -17,6 +16,7 @@ import (
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/imagetest"
 	"swarmboot/test/must"
+	"swarmboot/test/sandbox"
 	"swarmboot/test/slow"
 )
 
@@ -49,17 +49,6 @@ func wholeSectors(data []byte) []byte {
 	return slices.Concat(data, make([]byte, -len(data)&(sectorSize-1)))
 }
 
-// attachLoop returns a block device of a file.
-func attachLoop(t *testing.T, path string, options ...string) string {
-	out, err := exec.Command("losetup", append(options, "--find", "--show", path)...).Output()
-	if err != nil {
-		t.Skip("needs root and loop devices: ", err)
-	}
-	device := strings.TrimSpace(string(out))
-	t.Cleanup(func() { must.Pass(t, exec.Command("losetup", "--detach", device).Run()) })
-	return device
-}
-
 func TestNoContainerIsPublishedAsARawDisk(t *testing.T) {
 	slow.Test(t)
 	shareInternet(t)
@@ -84,7 +73,7 @@ func TestNoContainerIsPublishedAsARawDisk(t *testing.T) {
 		},
 		"a download": func(t *testing.T, file []byte) Request { return Request{Path: offer(t, "disk.img", file), Format: Raw} },
 		"a device": func(t *testing.T, file []byte) Request {
-			return Request{Path: attachLoop(t, saveAs(t, "disk", file), "--read-only")}
+			return Request{Path: sandbox.LoopDevice(t, saveAs(t, "disk", file), "--read-only")}
 		},
 		"a packed file": func(t *testing.T, file []byte) Request {
 			return Request{Path: saveAs(t, "disk.raw.zst", pack(t, "zstd", file))}

@@ -13,6 +13,7 @@ import (
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/imagetest"
 	"swarmboot/test/must"
+	"swarmboot/test/sandbox"
 	"swarmboot/test/slow"
 )
 
@@ -29,7 +30,7 @@ func TestAFileWithAnIdleWriterNeedsAChecksum(t *testing.T) {
 
 func TestAnIdleWriterBehindALoopDeviceIsKnown(t *testing.T) {
 	path := imagetest.WriteSparse(t, imagetest.Content(1, 1<<20))
-	device, writer := attachLoop(t, path, "--read-only"), must.Get(os.OpenFile(path, os.O_WRONLY, 0))
+	device, writer := sandbox.LoopDevice(t, path, "--read-only"), must.Get(os.OpenFile(path, os.O_WRONLY, 0))
 	defer writer.Close()
 	mustFail(t, Request{Path: device}, path+" is open for writing")
 }

@@ -15,6 +15,7 @@ import (
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/imagetest"
 	"swarmboot/test/must"
+	"swarmboot/test/sandbox"
 )
 
 // The writer comes after the start, and reads its page before it writes. On tmpfs, as on a volatile overlay, that moves no time.
@@ -49,11 +50,7 @@ func TestAMappedWriteThatMovesNoTimeIsNoticed(t *testing.T) {
 }
 
 func TestAPartitionThatIsWrittenThroughItsDiskIsRefused(t *testing.T) {
-	out, err := exec.Command("losetup", "--find", "--show", "--partscan", imagetest.WriteSparse(t, imagetest.Content(1, 2<<20))).Output()
-	if err != nil {
-		t.Skip("needs root and loop devices: ", err)
-	}
-	disk := must.Get(os.Open(strings.TrimSpace(string(out))))
+	disk := must.Get(os.Open(sandbox.LoopDevice(t, "--partscan", imagetest.WriteSparse(t, imagetest.Content(1, 2<<20)))))
 	defer disk.Close()
 	backing := attribute("/sys/block/"+filepath.Base(disk.Name()), "loop/backing_file")
 	must.Pass(t, os.Remove(backing), exec.Command("losetup", "--detach", disk.Name()).Run()) // as a real disk, which goes at the close

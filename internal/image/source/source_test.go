@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -19,6 +17,7 @@ import (
 
 	"swarmboot/test/imagetest"
 	"swarmboot/test/must"
+	"swarmboot/test/sandbox"
 )
 
 // whileReading has change called once, after the input has been opened.
@@ -62,12 +61,7 @@ func TestAWriterThroughAMappingIsNoticed(t *testing.T) {
 func TestTheFileBehindALoopDeviceIsGuarded(t *testing.T) {
 	imagetest.Need(t, "qemu-io")
 	path := aged(t, imagetest.Content(1, 1<<20))
-	out, err := exec.Command("losetup", "--find", "--show", "--read-only", path).Output()
-	if err != nil {
-		t.Skip("needs root and loop devices: ", err)
-	}
-	device := strings.TrimSpace(string(out))
-	defer func() { must.Pass(t, exec.Command("losetup", "--detach", device).Run()) }()
+	device := sandbox.LoopDevice(t, "--read-only", path)
 	quit := openInQEMU(t, "-f", "raw", path)
 	mustFail(t, Request{Path: device}, path+" is open for writing in QEMU")
 	quit()

@@ -16,6 +16,7 @@ import (
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/imagetest"
 	"swarmboot/test/must"
+	"swarmboot/test/sandbox"
 )
 
 // openInQEMU returns once qemu-io has the image open.
@@ -57,12 +58,7 @@ func TestQEMUCannotStartWritingDuringAPublish(t *testing.T) {
 func TestADeviceInUseIsRefused(t *testing.T) {
 	data := imagetest.Content(1, 1<<20)
 	path := imagetest.WriteSparse(t, data)
-	out, err := exec.Command("losetup", "--find", "--show", path).Output()
-	if err != nil {
-		t.Skip("needs root and loop devices: ", err)
-	}
-	device := strings.TrimSpace(string(out))
-	defer func() { must.Pass(t, exec.Command("losetup", "--detach", device).Run()) }()
+	device := sandbox.LoopDevice(t, path)
 	mustRefuse(t, Request{Path: path}, "can be written through "+device)
 
 	mount := func() (*os.File, error) { return os.OpenFile(device, os.O_RDONLY|os.O_EXCL, 0) } // the claim that a mount makes
@@ -82,7 +78,7 @@ func TestADeviceInUseIsRefused(t *testing.T) {
 
 // A child that is forked during one publish holds that one's claim until its exec.
 func TestAClaimThatIsOnItsWayOutIsOutlasted(t *testing.T) {
-	device := attachLoop(t, imagetest.WriteSparse(t, imagetest.Content(1, 1<<20)))
+	device := sandbox.LoopDevice(t, imagetest.WriteSparse(t, imagetest.Content(1, 1<<20)))
 	file := must.Get(os.Open(device))
 	defer file.Close()
 	other := must.Get(os.OpenFile(device, os.O_RDONLY|os.O_EXCL, 0))
@@ -96,13 +92,13 @@ func TestAClaimThatIsOnItsWayOutIsOutlasted(t *testing.T) {
 func TestALoopDeviceWhoseFileIsOutOfSightIsKnownByItsInode(t *testing.T) {
 	data := imagetest.Content(1, 1<<20+7*sectorSize)
 	path, unrelated := imagetest.WriteSparse(t, data), imagetest.WriteSparse(t, data)
-	device := attachLoop(t, path)
-	attachLoop(t, unrelated)
+	device := sandbox.LoopDevice(t, path)
+	sandbox.LoopDevice(t, unrelated)
 	must.Pass(t, os.Remove(unrelated))
 	mustDownload(t, Request{Path: device}, data)
 
 	must.Pass(t, os.Link(path, path+".link"))
-	other := attachLoop(t, path+".link")
+	other := sandbox.LoopDevice(t, path+".link")
 	must.Pass(t, os.Remove(path+".link"))
 	mustFail(t, Request{Path: device}, "can be written through "+other)
 }
@@ -110,7 +106,7 @@ func TestALoopDeviceWhoseFileIsOutOfSightIsKnownByItsInode(t *testing.T) {
 func TestALoopDeviceWhoseFileIsDeletedNeedsAChecksum(t *testing.T) {
 	data := imagetest.Content(1, 1<<20)
 	path := imagetest.WriteSparse(t, data)
-	device := attachLoop(t, path, "--read-only")
+	device := sandbox.LoopDevice(t, path, "--read-only")
 	writer := must.Get(os.OpenFile(path, os.O_WRONLY, 0))
 	defer writer.Close()
 	must.Pass(t, os.Remove(path))
@@ -139,7 +135,7 @@ func TestAnIdleWriterIsFoundWhereNoLeaseShowsIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			path := imagetest.WriteSparse(t, data)
-			device := attachLoop(t, path)
+			device := sandbox.LoopDevice(t, path)
 			defer must.Get(os.Open(path)).Close() // A reader bars nothing.
 			release := hold(path, device)
 			mustFail(t, Request{Path: device}, "is open for writing in process")

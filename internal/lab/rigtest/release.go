@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+
+	"swarmboot/test/slow"
 )
 
 var releases sync.Map // a commit to a function that builds it once
@@ -14,8 +16,12 @@ var releases sync.Map // a commit to a function that builds it once
 // Release builds the program of an earlier commit, once for all of a package's tests. A -short run skips the test.
 func Release(t testing.TB, commit string) string {
 	t.Helper()
-	source := filepath.Join(filepath.Dir(Binary(t)), commit)
+	slow.Test(t)
+	source := filepath.Join(buildDir, commit)
 	build, _ := releases.LoadOrStore(commit, sync.OnceValue(func() error {
+		if buildDir == "" {
+			return errNoMain
+		}
 		if err := os.Mkdir(source, 0o700); err != nil {
 			return err
 		}

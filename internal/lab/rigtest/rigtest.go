@@ -15,6 +15,8 @@ import (
 	"swarmboot/test/slow"
 )
 
+var errNoMain = errors.New("TestMain must go through rigtest.Main")
+
 var (
 	buildDir string
 	built    sync.Map // build tags to a function that builds once
@@ -43,7 +45,7 @@ func Binary(t testing.TB, tags ...string) string {
 	list := strings.Join(tags, ",")
 	build, _ := built.LoadOrStore(list, sync.OnceValues(func() (string, error) {
 		if buildDir == "" {
-			return "", errors.New("TestMain must go through rigtest.Main")
+			return "", errNoMain
 		}
 		path := filepath.Join(buildDir, "swarmboot"+list)
 		if out, err := exec.Command("go", "build", "-buildvcs=false", "-tags", list, "-o", path, "swarmboot/cmd/swarmboot").CombinedOutput(); err != nil {

@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 # Every script begins with this file. The runner has made the sandbox, and has set SB (the program), W (the work folder, where the
-# script starts), SRC (the checkout), LIB (this folder) and RELEASES. It also cleans up, so a script needs no trap.
+# script starts), SRC (the checkout) and LIB (this folder). It also cleans up, so a script needs no trap.
 set -u
 [[ $PWD == "${W:?}" ]] || exit 2
 export CONTROL=${CONTROL:-0} DOWNLOADS=${XDG_CACHE_HOME:-$HOME/.cache}
@@ -49,8 +49,9 @@ try_origin() { try_member origin "$@"; }
 origin() { try_origin "$@" || broken "origin $1"; }
 # shellcheck disable=SC2120 # some scripts give flags
 witness() { PEERS=${PEERS:-$MEMBERS} try_member witness V "$@" || broken witness; }
-node() { # NUMBER: listens on port 7404 + NUMBER. DATA picks another folder, and MEMORY another limit.
-  ${AS:-} "${BIN:-$SB}" node --listen "127.0.0.1:$((PORT + 4 + $1))" --data "${DATA:-n$1}" --memory "${MEMORY:-128MiB}" "${@:2}" 2>>"n$1.log" & PID[$1]=$!
+node() { # NUMBER: listens on port 7404 + NUMBER. DATA picks another folder, and MEMORY another limit, or if empty the default.
+  local memory=${MEMORY-128MiB}
+  ${AS:-} "${BIN:-$SB}" node --listen "127.0.0.1:$((PORT + 4 + $1))" --data "${DATA:-n$1}" ${memory:+--memory "$memory"} "${@:2}" 2>>"n$1.log" & PID[$1]=$!
   await 30 "${BIN:-$SB}" "${PROBE:-status}" --data "${DATA:-n$1}" || broken "node $1"
 }
 # stop NAME... sends each TERM, or SIG, and waits for its end.
@@ -62,7 +63,7 @@ stop() {
   done
 }
 # release COMMIT sets OLD to the program of an earlier release, which the runner has built.
-release() { OLD=$RELEASES/$1; }
+release() { local path=RELEASE_$1; OLD=${!path}; }
 
 # Commands. Most leave their output in the file said.
 sb() { "$SB" "$@" >said 2>&1; }

@@ -4,6 +4,7 @@
 # for pieces that both origins have. With PAUSE=1 the link is fast and the publisher is suspended, and the other guest waits likewise.
 # Cause: internal/swarm/link/disk.go, Client.pull keeps its item parked while it waits for the publisher, even after a Cancel. With
 # sendqueue.MaxParked (32) such items, Link.nextLine gives that host nothing else, of any image.
+# Runs alone.
 . "${LIB:?}/preamble.bash"
 origins=10.9.0.1:7400,10.9.0.1:7402
 export SWARMBOOT_ORIGINS=$origins

@@ -5,6 +5,7 @@
 # Cause: imagedisk.New makes a piece.Guest for each disk, and boot.Host.Start calls it for each slot. So the scheduler (sched/demand.go, flowOf)
 # and every send queue give the VM eight shares of the window and eight reservations.
 # CONTROL=1 has that VM send the same reads to one disk. DISKS and RATE change the set-up.
+# Runs alone.
 . "${LIB:?}/preamble.bash"
 export SWARMBOOT_ORIGINS=$A SWARMBOOT_KEEP_AWAKE=false; MEMORY=256MiB PROBE=vms
 disks=${DISKS:-8}

@@ -5,6 +5,7 @@
 # CONTROL=1 leaves the trigger out.
 # Open bug.
 # Shows only sometimes.
+# Runs alone.
 . "${LIB:?}/preamble.bash"
 in_python reads.py <<'PY'
 in_memory()

@@ -5,7 +5,7 @@
 # CONTROL=1 does not fill the file system.
 # Runs alone.
 . "${LIB:?}/preamble.bash"
-DATA=fs/n MEMORY=0 # the default
+DATA=fs/n MEMORY=''
 name_origins $A; origin A; pub a
 mkdir fs; truncate -s 700M device; mkfs.btrfs -q device >/dev/null && mount -o loop device fs || exit 2
 node 1

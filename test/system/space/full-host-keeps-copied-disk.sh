@@ -4,7 +4,7 @@
 # The cause was that keeping wrote the whole log again, which needs as much new room as the log has shared.
 # CONTROL=1 makes a copy that shares nothing.
 . "${LIB:?}/preamble.bash"
-DATA=fs/n MEMORY=0 # the default
+DATA=fs/n MEMORY=''
 name_origins $A; origin A; pub a
 mkdir fs; truncate -s 700M device; mkfs.xfs -q device >/dev/null && mount -o loop device fs || exit 2
 node 1

@@ -4,7 +4,7 @@
 # The cause was that the receipt, and the checkpoint that frees the room, are new files, and XFS makes none when it is nearly full.
 # CONTROL=1 does not restart the node.
 . "${LIB:?}/preamble.bash"
-DATA=fs/n MEMORY=0 # the default
+DATA=fs/n MEMORY=''
 name_origins $A; origin A; pub a
 mkdir fs; truncate -s 700M device; mkfs.xfs -q device >/dev/null && mount -o loop device fs || exit 2
 node 1
