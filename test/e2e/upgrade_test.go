@@ -175,12 +175,16 @@ func (u *upgrade) finish() {
 	u.jobs[0].exit(0)
 	u.jobs[1].exit(3)
 	for _, m := range u.Members() {
-		u.until(m.Name+" has this release's format", func() bool {
-			saved := catalog.New(time.Now)
-			_, _, err := raftlog.Load(vfs.OS, m.Data, saved)
-			return err == nil && saved.Format() == catalog.Format
-		})
+		u.hasTodaysFormat(m)
 	}
+}
+
+func (u *upgrade) hasTodaysFormat(member *rig.Machine) {
+	u.until(member.Name+" has saved the log in this release's format", func() bool {
+		saved := catalog.New(time.Now)
+		_, _, err := raftlog.Load(vfs.OS, member.Data, saved)
+		return err == nil && saved.Format() == catalog.Format
+	})
 }
 
 // This follows "Upgrading from 0.6.0" in CHANGELOG.md. It has the promises of N1183, N1540 and X138.
@@ -206,7 +210,7 @@ func TestARollingUpgradeUnderGuests(t *testing.T) {
 		u.roll(u.Hosts[0], u.Origins[0], u.Hosts[1])
 		u.finish()
 	})
-	t.Run("an origin loses its disk, and goes back", func(t *testing.T) {
+	t.Run("an origin loses its disk and goes back, and a node is killed", func(t *testing.T) {
 		u := startUpgrade(t, lastRelease, 2, 1)
 		first := u.Origins[0]
 		u.roll(u.Hosts[0], first)
@@ -218,7 +222,9 @@ func TestARollingUpgradeUnderGuests(t *testing.T) {
 		u.start(first.Only())
 		u.settles()
 		u.works()
-		u.roll(u.Origins[1], first, u.Witnesses[0], u.Hosts[1])
+		u.roll(u.Origins[1], first, u.Witnesses[0])
+		must.Pass(t, u.Hosts[1].Only().Kill())
+		u.install(u.Hosts[1].Only())
 		u.finish()
 	})
 }
@@ -274,6 +280,11 @@ func TestProgramsOlderThanTheLastReleaseAreRefused(t *testing.T) {
 
 		old.fails("gc --keep-last 1", 1, "older than 0.6.0")
 		old.fails("forget "+first.Addr, 1, "older than 0.6.0")
+		u.hasTodaysFormat(witness)
+		must.Pass(t, witness.Only().Stop())
+		old.fails("witness --listen "+witness.Addr+" --store "+witness.Data+" --peers "+u.Members().Addrs(), 1, "format version")
+		u.start(witness.Only())
+		current.eventually("images --check")
 		u.install(u.Hosts[0].Only())
 		u.finish()
 	})

@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# N2241, promise 7: a farm is restored from a copy by `backup` while its witness still runs 0.5.0. The emptied witness took the log
-# without its mark, and then vouched for it, so the old tag was confirmed. CONTROL=1 upgrades the witness before the restore.
+# N2241, promise 7: a farm is restored from a copy by `backup` while its witness still runs 0.6.0. The emptied witness must not take the log
+# without its mark and then vouch for it, or the old tag would be confirmed. CONTROL=1 upgrades the witness before the restore.
 . "${LIB:?}/preamble.bash"
-release 88dce62a
+release 7247799c
 all() { SB=$OLD witnessed $A $B; origin A; origin B; }
 awake() { "$SB" tags --origins "$1" >said 2>&1 || grep -q lost-history said; }
 has_log() { grep -q '"serial":[1-9]' sV/log.json; }

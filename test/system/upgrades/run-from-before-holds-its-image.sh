@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
-# N1780, promise 6: gc takes nothing that a standalone run reads. A run that began while the origin had 0.5.0 loses its image
-# after the upgrade. Cause: Client.Hold stops asking once the origins have refused.
+# N1780, promise 6: gc takes nothing that a standalone run reads. A run that began while the origin had 0.6.0 keeps its image
+# after the upgrade.
 # CONTROL=1 begins with today's origin.
 . "${LIB:?}/preamble.bash"
-release 88dce62a; [ "$CONTROL" = 1 ] && OLD=$SB
+release 7247799c; [ "$CONTROL" = 1 ] && OLD=$SB
 farm $A; BIN=$OLD origin A; SIZE=16M pub rc1
 "$SB" run rc1 --standalone -- sh -c 'touch started; until [ -e go ] || [ ! -e started ]; do sleep .1; done
   timeout 30 qemu-img compare -f raw -F raw "$SWARMBOOT_URI" rc1.raw' >job.log 2>&1 & job=$!
