@@ -231,6 +231,8 @@ Entries name releases by commit or by order:
 | [roots-of-gc](roots-of-gc.md) | `gc` has one set of roots, to which every user of an image adds itself. | Yes. |
 | [labels](labels.md) | Labels stay off the records that hosts get, sizes are worked out on demand, and a repeated `tag --back` undoes nothing more. | Yes. |
 | [backups](backups.md) | A backup copies packs with no lock, keeps `gc` away for the last few, and is always a new folder. | Yes. |
+| [copied-logs](copied-logs.md) | A member notices that its store is a copy, and a backup answers only the farm's own key. | Yes. |
+| [seats-have-holders](seats-have-holders.md) | A seat belongs to a store or a socket, and in a pair it goes to another machine only by `replace`. | Yes. |
 
 | A design that lost | Why | Entry | Commit |
 |---|---|---|---|

@@ -21,7 +21,7 @@ type forgetCommand struct {
 	// journal/council.md.
 	Force       bool       `env:"-" config:"table" help:"Forget a host although it has VMs, whose images gc may then free. Or forget a member although the rest are no majority: your word that all who do not answer are off. If they may have changes that the rest lack, the farm then waits for --lost-history."`
 	MissingFor  config.Age `env:"-" config:"table" placeholder:"DURATION" help:"Forget every host that has been missing for this long, such as 30d. Those that had VMs need --force."`
-	LostHistory bool       `env:"-" help:"Accept that the farm has lost changes, as after every member was restored from a backup or members were forgotten by force, so that it takes tags and changes again. After a restore from a copy that backup made, it needs the farm's own key."`
+	LostHistory bool       `env:"-" help:"Accept that the farm has lost changes, as after every member was restored from a backup or members were forgotten by force, so that it takes tags and changes again. After a restore from a backup or any other copy of a store, it needs the farm's own key."`
 	Farm        farmFlags  `embed:""`
 }
 
@@ -42,7 +42,7 @@ func (c *forgetCommand) Run(e *env) error {
 		return c.forgetMissing(e, client)
 	}
 	if c.LostHistory {
-		return acceptLoss(e, client)
+		return c.acceptLoss(e, client)
 	}
 	was, err := client.Forget(e.ctx, c.Addr, c.Force)
 	if err != nil {
@@ -63,13 +63,19 @@ func (c *forgetCommand) Run(e *env) error {
 	})
 }
 
-func acceptLoss(e *env, client *originclient.Client) (err error) {
+func (c *forgetCommand) acceptLoss(e *env, client *originclient.Client) error {
+	ring, _, err := c.Farm.key("")
+	if err != nil {
+		return err
+	}
 	var accepted struct {
 		Backup time.Time `json:"backup_taken,omitzero"`
 	}
 	accepted.Backup, err = client.Restored(e.ctx)
 	if err != nil {
 		return err
+	} else if !accepted.Backup.IsZero() && ring.Info().Role != "" { // a narrower key, which the origins would ask to try again
+		return catalog.ErrNeedsFarmKey
 	} else if err := client.Pardon(e.ctx); err != nil {
 		return err
 	}

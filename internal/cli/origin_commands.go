@@ -9,5 +9,6 @@ type originCommands struct {
 	Hosts   hostsCommand   `cmd:"" help:"List every host, and how much of an image each holds."`
 	Verify  verifyCommand  `cmd:"" help:"Check every byte of a store, and repair it from the origins."`
 	Backup  backupCommand  `cmd:"" help:"Copy a store while it is in use, and check the copy."`
+	Replace replaceCommand `cmd:"" help:"Give an origin or a witness on a new machine or disk the vote of the old one, which must be off."`
 	Forget  forgetCommand  `cmd:"" help:"Tell the origins that a host, an origin or a witness is gone for good."`
 }

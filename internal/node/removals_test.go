@@ -12,6 +12,7 @@ import (
 	"swarmboot/internal/platform/keys"
 	"swarmboot/test/bubble"
 	"swarmboot/test/must"
+	"swarmboot/test/snapshot"
 )
 
 func (f *testFarm) operator() *originclient.Client {
@@ -42,6 +43,7 @@ func TestARemovedNameComesBackNeitherFromMemoryNorFromAnOldDisk(t *testing.T) {
 		backup := t.TempDir()
 		f.stopOrigin() // or a file could vanish under the copy
 		must.Do(os.CopyFS(backup, os.DirFS(f.store)))
+		must.Do(snapshot.Disguise(backup))
 		f.startOrigin()
 		h := f.remembering()
 		must.Get(f.operator().Remove(t.Context(), []string{"rc"}))

@@ -46,5 +46,5 @@ func (o *Origin) permitPardon(ctx context.Context) error {
 	} else if err := o.confirm(ctx); err != nil || o.checkRestored() == nil {
 		return err
 	}
-	return serve.Refused("only the farm's own key may accept the loss after a restore from a backup, which lacks any later revocation: give --key farm.key")
+	return serve.Refused("%w", catalog.ErrNeedsFarmKey)
 }

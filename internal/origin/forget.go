@@ -61,6 +61,17 @@ func (o *Origin) forget(r *http.Request, gone originapi.Forgetting) (was origina
 	return was, err
 }
 
+// replace is asked of the new member itself.
+func (o *Origin) replace(r *http.Request, _ struct{}) (none struct{}, _ error) {
+	ctx, cancel := context.WithTimeout(r.Context(), proposeTimeout)
+	defer cancel()
+	if err := o.farm.Replace(ctx); err != nil {
+		return none, retry.Later(err)
+	}
+	serve.Audit(r.Context(), o.log, "this member has taken over its vote")
+	return none, nil
+}
+
 func (o *Origin) isMember(addr string) bool {
 	_, listed := o.catalog.Summary().Members[addr]
 	return addr != "" && (listed || slices.ContainsFunc(o.farm.Status().Seats, func(seat raftlog.Seat) bool { return seat.Addr == addr }))

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -138,10 +137,6 @@ func (o *Origin) Health() dashboard.Health {
 
 // View describes the farm as this origin sees it.
 func (o *Origin) View(query originapi.WatchQuery) dashboard.View { return o.watcher.View(query) }
-
-func (o *Origin) giveView(_ *http.Request, query originapi.WatchQuery) (dashboard.View, error) {
-	return o.View(query), nil
-}
 
 // Ready fails if the disk is unusable, if tags are refused, or if every host that calls has another farm's key.
 func (o *Origin) Ready() error {

@@ -84,7 +84,7 @@ func (o *Origin) join(config Config) error {
 		return o.withRoom(write)
 	}
 	o.farm.Log, err = raftlog.Open(raftlog.Config{
-		Peers: o.peers.listed, FS: sharedFiles{o.disk}, Dir: config.Store, WithRoom: save, Log: o.log,
+		Peers: o.peers.listed, FS: sharedFiles{o.disk}, Dir: config.Store, Socket: raftlog.SocketOf(o.addr), WithRoom: save, Log: o.log,
 		Machine: o.catalog, Format: catalog.Format, NewMachine: func() raftlog.Machine { return catalog.New(time.Now) },
 		Shown: o.showMark, SetAside: o.reviewLostLog, Redial: o.peers.redial,
 		Seed: func() []byte {
@@ -209,7 +209,7 @@ func (o *Origin) report(ctx context.Context) error {
 	defer o.farm.reporting.Release(1)
 	var commands []catalog.Command
 	status, members := o.farm.Status(), o.catalog.Summary().Members
-	if status.AllCurrent && !o.catalog.Upgraded() {
+	if status.AllCurrent && o.catalog.Format() < catalog.Format {
 		commands = append(commands, catalog.Command{Upgrade: catalog.Format})
 	}
 	if members[status.Self].Run != o.farm.run {

@@ -31,7 +31,9 @@ func (o *Origin) assemble(config Config) {
 		TryRead: o.store.TryRead, Direct: o.store, Site: config.Site, Log: o.log,
 	})
 	o.guests, o.watcher = precedence.New(o.pieceServer), dashboard.New(o)
-	o.announcer = announce.New(announce.Config{Catalog: o.catalog, Library: o.library, Roster: o.roster, Receipt: o.receipt, Tasks: o.tasks})
+	o.announcer = announce.New(announce.Config{
+		Catalog: o.catalog, Library: o.library, Roster: o.roster, Receipt: o.receipt, CheckRestored: o.checkRestored, Tasks: o.tasks,
+	})
 	o.fleet = fleet.New(fleet.Config{
 		FS: o.disk, SharedFS: sharedFiles{o.disk}, Dir: o.dir, Catalog: o.catalog, Roster: o.roster, Watcher: o.watcher, Member: asMember{o},
 		Resolve: o.resolve, AwaitHosts: o.awaitHosts, Keys: o.peers.ring, Tasks: o.tasks, Log: o.log, MajorityTimeout: majorityTimeout,

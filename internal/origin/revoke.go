@@ -100,7 +100,7 @@ func (o *Origin) openKeyBook() error {
 	}
 	backup, err := statefile.ReadOrSetAside[offline.BackupRecord](o.disk, filepath.Join(o.dir, offline.BackupFile), offline.BackupVersion, o.log)
 	if !backup.Taken.IsZero() {
-		o.log.Warn("this store is a backup, so a key that was revoked since works again unless another member or a host knows better: "+
+		o.log.Warn("this store is a backup, so a key that was revoked since works again once the loss is accepted, unless another member or a host knows better: "+
 			"check `swarmboot revoke --list`, and revoke again any that it lacks", "taken", backup.Taken)
 		o.peers.ring.Recall(backup.Revocations)
 		o.keyBook.isBackup = true

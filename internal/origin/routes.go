@@ -16,18 +16,20 @@ func (o *Origin) routes() http.Handler {
 	everyone := []keys.Role{keys.Node, keys.Origin, keys.Publisher, keys.Contributor, keys.Reader}
 	adders := []keys.Role{keys.Publisher, keys.Contributor}
 	mux := http.NewServeMux()
-	member := func(path string, h serve.Handler, roles ...keys.Role) { mux.Handle("POST "+path, o.guard(h, roles)) }
+	always := func(path string, h serve.Handler, roles ...keys.Role) { mux.Handle("POST "+path, o.guard(h, roles)) }
+	member := func(path string, h serve.Handler, roles ...keys.Role) { always(path, o.unlessRestored(h), roles...) }
 	route := func(path string, h serve.Handler, roles ...keys.Role) {
 		member(path, o.asOrigin(o.unlessHung(h)), roles...)
 	}
-	member(originapi.PathRaft, o.serveRaft, keys.Origin)
+	always(originapi.PathRaft, o.serveRaft, keys.Origin)
+	always(originapi.PathIdentify, o.unlessHung(serve.Answer(o.identify)), everyone...)
+	always(originapi.PathWatch, serve.Answer(o.giveViewUnlessRestored), everyone...)
+	always(originapi.PathRevocations, serve.Answer(o.exchangeRevocations), everyone...)
+	always(originapi.PathCheckIn, o.asOrigin(o.unlessHung(o.fleet.CheckIn)), keys.Node)
 	member(originapi.PathConfirm, serve.Answer(o.confirmForPeer), keys.Origin)
-	member(originapi.PathIdentify, o.unlessHung(serve.Answer(o.identify)), everyone...)
-	member(originapi.PathWatch, serve.Answer(o.giveView), everyone...)
-	member(originapi.PathRevocations, serve.Answer(o.exchangeRevocations), everyone...)
+	member(originapi.PathReplace, serve.Answer(o.replace), keys.Publisher)
 	member(originapi.PathMoment, serve.Answer(o.giveMoment), everyone...)
 	member(originapi.PathKeyUse, serve.Answer(o.describeKeyUse), everyone...)
-	route(originapi.PathCheckIn, o.fleet.CheckIn, keys.Node)
 	route(originapi.PathResolve, serve.Answer(o.resolve), everyone...)
 	route(originapi.PathAwait, o.await, everyone...)
 	route(originapi.PathHold, o.hold, everyone...)

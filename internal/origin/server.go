@@ -41,7 +41,7 @@ func (o *Origin) newServer(ring *keys.Ring) *http.Server {
 			link.Protocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
 				if o.tasks.Enter() {
 					defer o.tasks.Done()
-					o.pieceServer.ServeConn(conn)
+					o.serveLink(conn)
 				}
 			},
 		},

@@ -19,7 +19,7 @@ func TestTheLogLeavesAConnectionOnWhichACallHadNoAnswer(t *testing.T) {
 		defer peer.Close()
 		var used net.Conn
 		traced := httptrace.WithClientTrace(context.Background(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { used = info.Conn }})
-		answered := func() bool { _, err := peer.Raft(traced, []byte(`{"from":{"format":2}}`)); return err == nil }
+		answered := func() bool { _, err := peer.Raft(traced, []byte(`{"from":{"format":3}}`)); return err == nil }
 		eventually(t, "a call is answered", answered)
 		stranded, calls := used, 0
 		r.origins[0].gate.strand()

@@ -22,6 +22,7 @@ import (
 	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 	"swarmboot/test/slow"
+	"swarmboot/test/snapshot"
 )
 
 // emptyTrash is gc with no grace. It still spares what hosts claim.
@@ -276,7 +277,7 @@ func TestABackupOfHardLinksStaysAsItWasAndHidesNoHost(t *testing.T) {
 		r, backup := rigOnRealDisks(t, 1), filepath.Join(t.TempDir(), "backup")
 		only, record := r.origins[0], r.publish("rc", tinyImage)
 		only.stop()
-		must.Pass(t, copyTree(only.dir, backup, os.Link))
+		must.Pass(t, copyTree(only.dir, backup, os.Link), snapshot.Disguise(backup))
 		only.start()
 		h := r.joined(0)
 		must.Pass(t, h.attach(t.Context(), "rc"))

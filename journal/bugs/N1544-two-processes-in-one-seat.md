@@ -1,4 +1,6 @@
-# N1544: a replacement beside the old machine shares its seat (open in part)
+# N1544: a replacement beside the old machine shares its seat
+
+0.7.0 closes what this entry leaves open, as far as any program can see it: see [seats-have-holders](../seats-have-holders.md).
 
 ## Who found it
 

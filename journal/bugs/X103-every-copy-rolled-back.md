@@ -1,4 +1,6 @@
-# X103: a change is lost if every copy is rolled back (open for snapshots)
+# X103: a change is lost if every copy is rolled back
+
+0.7.0 closes what this entry leaves open, as far as any program can see it: see [copied-logs](../copied-logs.md).
 
 ## Who found it
 

@@ -1,5 +1,7 @@
 # X129: a revocation is less durable than a tag
 
+0.7.0 closes what this entry leaves open, as far as any program can see it: see [copied-logs](../copied-logs.md).
+
 ## Who found it
 
 It was known from the manual and the journal, and a model reproduced it.

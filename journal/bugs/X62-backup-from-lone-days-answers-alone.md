@@ -1,4 +1,6 @@
-# X62: a snapshot from when an origin was alone answers alone (open in part)
+# X62: a snapshot from when an origin was alone answers alone
+
+0.7.0 closes what this entry leaves open, as far as any program can see it: see [copied-logs](../copied-logs.md).
 
 ## Who found it
 

@@ -16,6 +16,7 @@ import (
 	"swarmboot/internal/origin/raftlog"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/test/must"
+	"swarmboot/test/snapshot"
 )
 
 // A releasedFarm has the images rc1 and rc2. Its tag latest points at rc2, and nothing moves it.
@@ -92,10 +93,11 @@ func (f releasedFarm) seated(members rig.Group) {
 	}
 }
 
-// backUp stops a member, and returns a function that puts its folder back as it is now.
+// backUp stops a member, and returns a function that puts its folder back as it is now, with no sign of that.
 func (o operator) backUp(m *rig.Machine) (restore func()) {
 	must.Pass(o.t, m.Only().Stop())
 	tool(o.t, "cp", "-a", m.Data, m.Data+".backup")
+	must.Pass(o.t, snapshot.Disguise(m.Data+".backup"))
 	return func() {
 		must.Pass(o.t, m.Only().Kill(), os.RemoveAll(m.Data), os.Rename(m.Data+".backup", m.Data))
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"swarmboot/internal/lab/rig"
+	"swarmboot/test/snapshot"
 )
 
 const (
@@ -49,6 +50,7 @@ func stormFarm(t *testing.T, c rig.Config) *farm {
 func (f *farm) snapshot(dir string) (restore func() error) {
 	saved := filepath.Join(f.Dir, "old-"+filepath.Base(filepath.Dir(dir))+filepath.Base(dir))
 	f.must(os.CopyFS(saved, os.DirFS(dir)))
+	f.must(snapshot.Disguise(saved))
 	return func() error { return errors.Join(os.RemoveAll(dir), os.Rename(saved, dir)) }
 }
 

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"swarmboot/internal/platform/stamp"
 	"swarmboot/internal/platform/vfs"
 )
 
@@ -81,7 +82,7 @@ func (s *Store) keepPrivate() error {
 }
 
 func foreign(name string) bool {
-	return !slices.Contains(ownFolders, name) && name != "lost+found" && name != "probe" && !strings.Contains(name, ".json")
+	return !slices.Contains(ownFolders, name) && name != "lost+found" && name != "probe" && !strings.Contains(name, ".json") && !stamp.Is(name)
 }
 
 // closeToOthers spares a group that may write, since that is how a publisher shares a store.

@@ -34,7 +34,9 @@ type Config struct {
 	Library *profile.Library
 	Roster  *roster.Roster
 	Receipt func() catalog.Receipt // zero until this member has woken
-	Tasks   *chores.Group
+	// CheckRestored fails while the catalogue is a backup's.
+	CheckRestored func() error
+	Tasks         *chores.Group
 }
 
 // Announcer keeps the roster's list of images up to date.
@@ -70,6 +72,9 @@ func (a *Announcer) Announce() {
 	tags, trash := a.config.Catalog.Pointers(), a.config.Catalog.Trash()
 	if receipt.Farm == "" { // hosts keep removals for good, and this store may be from before a rebuild
 		tags, trash = nil, nil
+	}
+	if a.config.CheckRestored() != nil { // any host may check in, and its key may have been revoked
+		live, tags, trash, receipt = nil, nil, nil, catalog.Receipt{}
 	}
 	a.config.Roster.SetImages(append(a.withPlans(newest(live, false, tags)), newest(live, true, nil)...), tags, trash, receipt)
 }

@@ -120,8 +120,10 @@ func (s *State) apply(c Command) (outcome Outcome) {
 		}
 		s.wake(*c.Wake)
 	case c.Upgrade > s.Format:
+		if !s.upgraded() {
+			s.doubtOrder()
+		}
 		s.Format = c.Upgrade
-		s.doubtOrder()
 	case c.Begin && s.upgraded():
 		s.begin()
 	case c.Hear != nil:

@@ -54,10 +54,13 @@ func Found(previous []byte, encoded map[string][]byte) ([]byte, error) {
 		}
 		s.Farm = cmp.Or(s.Farm, seed.Farm)
 	}
-	allCurrent := !slices.ContainsFunc(seeds, func(seed Seed) bool { return seed.Format < Format })
-	if allCurrent && previous == nil {
-		s.Format = Format
-	} else if allCurrent { // The lone origin may be on a snapshot, and noteWaking will not see its earlier run.
+	known := Format // to every founder
+	for _, seed := range seeds {
+		known = min(known, seed.Format)
+	}
+	if previous == nil {
+		s.Format = known
+	} else if known >= secondFormat { // The lone origin may be on a snapshot, and noteWaking will not see its earlier run.
 		s.Doubted = new(s.Clock)
 	}
 	delete(s.Members, "")

@@ -104,7 +104,7 @@ func (f Folder) readToBind() (saved, error) {
 	}
 	s.settle()
 	if s.hasLog {
-		taken, err := raftlog.RestoredIn(f.FS, f.Dir, s.Catalog)
+		taken, err := raftlog.RestoredIn(f.FS, f.Dir, catalog.New(time.Now))
 		if err := cmp.Or(err, catalog.CheckRestored(taken)); err != nil {
 			return s, err
 		}

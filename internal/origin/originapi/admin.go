@@ -12,6 +12,7 @@ const (
 	PathWho       = "/who"        // Who -> []KnownHost
 	PathMayForget = "/may-forget" // Forgetting -> nothing; fails if the member runs, or if force would split the farm
 	PathForget    = "/forget"     // Forgetting -> Forgotten
+	PathReplace   = "/replace"    // nothing -> nothing; the member that is asked takes the vote of the machine that had its address
 )
 
 // Who picks hosts: those with an address or an ID or, if that is "", those that have been silent for some of the farm's running time.

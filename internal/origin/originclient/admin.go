@@ -51,6 +51,15 @@ func (c *Client) Restored(ctx context.Context) (taken time.Time, _ error) {
 	return taken, err
 }
 
+// Replace gives each of the client's members the operator's word that the machine which had its address is off.
+// All are told at once, since one may get its vote only with the help of another.
+func (c *Client) Replace(ctx context.Context) error {
+	_, err := AtOnce(c.origins, func(addr string) (struct{}, error) {
+		return ask[struct{}](ctx, c, addr, originapi.PathReplace, struct{}{})
+	})
+	return err
+}
+
 // Forget tells the farm that a member, or the hosts that are down and have an address or an ID, are gone for good.
 // Hosts that had VMs need force, and so does a member if those that are left are no majority.
 func (c *Client) Forget(ctx context.Context, who string, force bool) (all originapi.Forgotten, err error) {

@@ -18,15 +18,21 @@ const (
 )
 
 // read returns the saved log, or a lone origin's second copy if that is damaged. To delete both files is to give the log up.
+// A log that was not written where it now is counts as a backup's.
 func (c *Log) read() (member.Log, error) {
 	log, err := c.files.read()
 	spare, spareErr := c.spare.read()
 	c.noSpare = errors.Is(spareErr, fs.ErrNotExist)
+	copied := c.files.copied
 	if errors.Is(err, statefile.ErrDamaged) && spareErr == nil {
 		c.config.Log.Warn("repairing the log from its second copy", "err", err)
-		return spare, nil
+		log, copied, err = spare, c.spare.copied, nil
 	}
-	return log, err
+	if err != nil || copied.IsZero() {
+		return log, err
+	}
+	c.config.Log.Warn("this store is a copy, so it counts as a backup until another member shows that it is up to date", "taken", copied)
+	return log, markAsBackup(&log, c.config.NewMachine(), copied)
 }
 
 // CheckSpare is for a program beside a store. It fails if a lone log's second copy is damaged, and so could not replace the first.
@@ -49,11 +55,19 @@ func (c *Log) write(log *member.Log) error {
 		}
 	}
 	c.noSpare = !twice
-	err := c.config.WithRoom(func() error { return c.files.write(log) })
-	if err != nil || !twice {
+	return c.config.WithRoom(func() error {
+		err := c.folder.keep()
+		if err == nil {
+			err = c.files.write(log)
+		}
+		if err == nil && twice {
+			err = c.spare.write(log)
+		}
+		if err == nil {
+			c.folder.tidy()
+		}
 		return err
-	}
-	return c.config.WithRoom(func() error { return c.spare.write(log) })
+	})
 }
 
 // setAside keeps logs that are about to be replaced, each in a folder of its own.

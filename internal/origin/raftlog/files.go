@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 
 	"swarmboot/internal/origin/raftlog/member"
 	"swarmboot/internal/platform/statefile"
@@ -17,14 +18,18 @@ import (
 const (
 	logFile   = "log.json"
 	stateFile = "state.json"
-	// The files keep the first version until the machine has a format. So a member can go back to 0.5.0 until all have left it.
-	firstVersion, lastVersion = 1, 2
+	// The files' version is the machine's format, if it has one. So a member can go back to an earlier release until all have left it.
+	firstVersion = 1
 )
+
+// versions are those that can be read.
+var versions = []int{firstVersion, 2, 3}
 
 // stateRecord is the log's base. It is written first, so a crash can leave its serial one ahead of the log's.
 type stateRecord struct {
 	Serial uint64 `json:"serial"`
 	member.State
+	Backup member.Backup `json:"backup,omitzero"` // counts only while the serial is ahead
 }
 
 // logRecord is the rest of the log. One with serial 0 is written before the first state, so that a missing file is always a loss.
@@ -36,6 +41,7 @@ type logRecord struct {
 	Entries []member.Entry `json:"entries"`
 	Format  int            `json:"format,omitempty"`
 	Backup  member.Backup  `json:"backup,omitzero"`
+	provenance
 }
 
 // baseName identifies the state that a log's entries follow.
@@ -48,7 +54,10 @@ type baseName struct {
 type files struct {
 	fs  vfs.FS
 	dir string
+	// folder is nil where copies go unchecked, as in a backup or a log that is set aside.
+	folder *folder
 
+	copied time.Time   // when the log that was read had been written, if its file is a copy
 	serial uint64      // of log.json, or beyond both files' if they are damaged
 	base   baseName    // zero unless both files are known to have it
 	anew   atomic.Bool // the next write must write both files; anyone may set it
@@ -57,8 +66,8 @@ type files struct {
 // read returns the saved log, fs.ErrNotExist if there is none, or statefile.ErrDamaged.
 func (f *files) read() (member.Log, error) {
 	// The log is read first, so that a save by another process looks like a crash between the two files.
-	tail, logErr := statefile.Read[logRecord](f.fs, filepath.Join(f.dir, logFile), firstVersion, lastVersion)
-	state, stateErr := statefile.Read[stateRecord](f.fs, filepath.Join(f.dir, stateFile), firstVersion, lastVersion)
+	tail, birth, logErr := statefile.ReadBorn[logRecord](f.fs, filepath.Join(f.dir, logFile), versions...)
+	state, stateErr := statefile.Read[stateRecord](f.fs, filepath.Join(f.dir, stateFile), versions...)
 	for _, err := range []error{logErr, stateErr} {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, statefile.ErrDamaged) && !vfs.Rotten(err) {
 			return member.Log{}, err
@@ -84,6 +93,12 @@ func (f *files) read() (member.Log, error) {
 		log = member.Log{Base: state.State, Term: max(tail.Term, state.Term), Commit: state.Index}
 	}
 	log.Format, log.Backup = tail.Format, tail.Backup
+	if state.Serial != tail.Serial {
+		log.Backup = cmp.Or(state.Backup, tail.Backup)
+	}
+	if f.folder != nil && !f.folder.holds(tail.provenance, birth) {
+		f.copied = time.Unix(tail.Written, 0).UTC()
+	}
 	return log, nil
 }
 
@@ -107,11 +122,17 @@ func (f *files) write(log *member.Log) error {
 		if err := f.prepare(); err != nil {
 			return err
 		}
-		if err := statefile.Write(f.fs, filepath.Join(f.dir, stateFile), version, stateRecord{serial, log.Base}); err != nil {
+		if err := statefile.Write(f.fs, filepath.Join(f.dir, stateFile), version, stateRecord{serial, log.Base, log.Backup}); err != nil {
 			return err
 		}
 	}
-	if err := statefile.Write(f.fs, logPath, version, logRecord{serial, base, log.Term, log.Commit, log.Entries, log.Format, log.Backup}); err != nil {
+	record := logRecord{Serial: serial, baseName: base, Term: log.Term, Commit: log.Commit, Entries: log.Entries, Format: log.Format, Backup: log.Backup}
+	if err := statefile.WriteBorn(f.fs, logPath, version, func(birth vfs.Birth) any {
+		if f.folder != nil {
+			record.provenance = provenance{f.folder.id, birth, time.Now().Unix()}
+		}
+		return record
+	}); err != nil {
 		return err
 	}
 	f.serial, f.base = serial, base
@@ -142,11 +163,15 @@ func Load(disk vfs.FS, dir string, machine Machine) (seats []Seat, pending [][]b
 	return log.Replay(machine)
 }
 
-// readBeside is read for another process than the folder's member.
 func readBeside(disk vfs.FS, dir string) (member.Log, error) {
-	log, err := (&files{fs: disk, dir: dir}).read()
+	return (&files{fs: disk, dir: dir}).readBeside()
+}
+
+// readBeside is read for another process than the folder's member.
+func (f *files) readBeside() (member.Log, error) {
+	log, err := f.read()
 	if errors.Is(err, statefile.ErrDamaged) { // A running member may have saved twice between the two reads.
-		return (&files{fs: disk, dir: dir}).read()
+		return f.read()
 	}
 	return log, err
 }

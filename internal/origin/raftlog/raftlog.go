@@ -19,10 +19,11 @@ import (
 )
 
 const (
-	tailEntries = 64
-	timeout     = 5 * time.Second
-	forceAfter  = 2500 * time.Millisecond // longer than an election
-	closeWait   = time.Second
+	tailEntries  = 64
+	timeout      = 5 * time.Second
+	forceAfter   = 2500 * time.Millisecond // longer than an election
+	closeWait    = time.Second
+	replacePause = 50 * time.Millisecond
 )
 
 type (
@@ -51,6 +52,8 @@ type Config struct {
 	Peers []string
 	FS    vfs.FS
 	Dir   string
+	// Socket is from SocketOf, or "". With it, a member on a new disk keeps its vote for as long as its machine does not restart.
+	Socket string
 	// WithRoom wraps every save. It may be nil.
 	WithRoom func(write func() error) error
 	Machine  Machine
@@ -82,6 +85,7 @@ type Config struct {
 // Log is one running member. Its methods are safe for concurrent use.
 type Log struct {
 	config  Config
+	folder  *folder
 	files   files
 	spare   files
 	noSpare bool            // its files are known to be gone
@@ -94,6 +98,9 @@ type Log struct {
 	progress   [3]uint64
 	progressed chan struct{} // closed and replaced when progress changes
 	saving     chan struct{} // closed when the save under way ends; nil if there is none
+
+	original    context.Context // see WhileOriginal
+	endOriginal context.CancelFunc
 }
 
 // Open restores Machine to the committed state on the disk, if there is a log, and begins to wake.
@@ -105,8 +112,12 @@ func Open(config Config) (*Log, error) {
 	if config.WithRoom == nil {
 		config.WithRoom = func(write func() error) error { return write() }
 	}
-	c := &Log{config: config, files: files{fs: config.FS, dir: config.Dir}, progressed: make(chan struct{})}
-	c.spare = files{fs: config.FS, dir: filepath.Join(config.Dir, spareDir)}
+	folder, err := findFolder(config.FS, config.Dir)
+	if err != nil {
+		return nil, err
+	}
+	c := &Log{config: config, folder: folder, files: files{fs: config.FS, dir: config.Dir, folder: folder}, progressed: make(chan struct{})}
+	c.spare = files{fs: config.FS, dir: filepath.Join(config.Dir, spareDir), folder: folder}
 	saved, err := c.read()
 	var damage error
 	if errors.Is(err, statefile.ErrDamaged) {
@@ -118,7 +129,8 @@ func Open(config Config) (*Log, error) {
 	c.member, err = member.Start(member.Config{
 		Peers: config.Peers, Machine: config.Machine, Format: config.Format, NewMachine: config.NewMachine, Shown: config.Shown,
 		Seed: config.Seed, Found: config.Found, Outvoted: config.Outvoted, Inherit: config.Inherit, Logger: config.Log,
-		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Tail: tailEntries, Timeout: timeout,
+		Holder: member.Holder{Folder: folder.id, Socket: config.Socket},
+		Rand:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Tail: tailEntries, Timeout: timeout,
 	}, saved, damage)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", config.Dir, err)
@@ -145,6 +157,7 @@ func (c *Log) flush() {
 		return
 	}
 	work := c.member.Flush()
+	c.followBackup()
 	for _, request := range work.Calls {
 		c.workers.Go(func() {
 			reply := c.call(request)
@@ -308,6 +321,17 @@ func (c *Log) forget(ctx context.Context, addr string) (err error) {
 		_, err = c.await(ctx, proposal)
 	}
 	return err
+}
+
+// Replace takes the operator's word that the machine which last had this member's address is off. It returns once this member has
+// a vote of its own, or with the obstacle when ctx ends.
+func (c *Log) Replace(ctx context.Context) (err error) {
+	for {
+		c.update(func() { err = c.member.Replace() })
+		if err == nil || !retry.Sleep(ctx, replacePause) {
+			return err
+		}
+	}
 }
 
 // Pending returns the commands in this member's log that are not known to be committed.

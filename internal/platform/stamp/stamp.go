@@ -44,6 +44,9 @@ type Stamp struct {
 	copies []string
 }
 
+// Is reports whether an entry of a folder is a stamp, or is about to become one.
+func Is(name string) bool { return name == newName || strings.HasPrefix(name, prefix) }
+
 // Find reads a folder's stamps. The folder need not exist.
 func Find(disk vfs.FS, dir string) (*Stamp, error) {
 	s := &Stamp{disk: disk, dir: dir}

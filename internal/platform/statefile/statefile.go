@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"io/fs"
 	"log/slog"
 	"slices"
@@ -39,13 +40,45 @@ func Write(disk vfs.FS, path string, version int, value any) error {
 }
 
 // WriteWithMode is Write for a file that is not only its owner's.
-func WriteWithMode(disk vfs.FS, path string, version int, value any, mode fs.FileMode) (err error) {
-	file := envelope{Version: version}
-	file.Body, err = json.Marshal(value)
+func WriteWithMode(disk vfs.FS, path string, version int, value any, mode fs.FileMode) error {
+	data, err := encode(version, value)
 	if err != nil {
 		return err
 	}
-	return vfs.ReplaceFile(disk, path, fmt.Appendf(nil, `{"version":%d,"crc32":%d,"body":%s}`+"\n", version, file.sum(), file.Body), mode)
+	return vfs.ReplaceFile(disk, path, data, mode)
+}
+
+func encode(version int, value any) ([]byte, error) {
+	body, err := json.Marshal(value)
+	return fmt.Appendf(nil, `{"version":%d,"crc32":%d,"body":%s}`+"\n", version, envelope{Version: version, Body: body}.sum(), body), err
+}
+
+// WriteBorn is Write for a value that has the birth of its own file, and so shows whether that is a copy.
+func WriteBorn(disk vfs.FS, path string, version int, value func(vfs.Birth) any) error {
+	return vfs.ReplaceFileWith(disk, path, 0o600, func(w io.Writer) error {
+		birth, err := disk.Birth(path + vfs.PartialSuffix)
+		if err != nil {
+			return err
+		}
+		data, err := encode(version, value(birth))
+		if err == nil {
+			_, err = w.Write(data)
+		}
+		return err
+	})
+}
+
+// ReadBorn is Read, with the birth of the file that was read. That is 0 if another process has replaced the file meanwhile.
+func ReadBorn[T any](disk vfs.FS, path string, versions ...int) (value T, birth vfs.Birth, err error) {
+	before, _ := disk.Birth(path) // Read tells of a failure
+	value, err = Read[T](disk, path, versions...)
+	if err == nil {
+		birth, err = disk.Birth(path)
+	}
+	if birth != before {
+		birth = 0
+	}
+	return value, birth, err
 }
 
 // Read returns a file's value, or the zero value with any error. The file must have one of the versions, the newest last.

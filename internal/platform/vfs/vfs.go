@@ -95,9 +95,12 @@ func ReplaceFile(disk FS, path string, data []byte, perm fs.FileMode) error {
 	})
 }
 
+// PartialSuffix ends the name that ReplaceFile gives a file while it writes it.
+const PartialSuffix = ".partial"
+
 // ReplaceFileWith is ReplaceFile for contents that write produces. If write fails, the file stays as it was.
 func ReplaceFileWith(disk FS, path string, perm fs.FileMode, write func(io.Writer) error) error {
-	partial := path + ".partial"
+	partial := path + PartialSuffix
 	file, err := disk.OpenFile(partial, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, perm)
 	if err != nil {
 		return err

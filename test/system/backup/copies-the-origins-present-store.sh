@@ -11,7 +11,7 @@ mount -t tmpfs none /var/lib || broken set-up
 serve() { printf 'origins = %s\n[origin]\nstore = "%s"\n' "$(list $A)" "$1" >sb.toml
   "$SB" origin --listen $A 2>>A.log & PID[A]=$!; await 10 listens $A || broken origin; }
 serve /var/lib/swarmboot/store; pub rc1 --tag latest
-[ "$CONTROL" = 1 ] || { stop A; cp -a /var/lib/swarmboot/store larger; serve "$W/larger"; }
+[ "$CONTROL" = 1 ] || { stop A; cp -a /var/lib/swarmboot/store larger; serve "$W/larger"; wait_for "$SB" forget --lost-history; }
 pub rc2 --tag latest
 "$SB" backup --out today &>said || right "the backup has failed: $(cat said)"
 [ -e today/images/rc2.json ] || wrong "rc2 is not in the backup, which says: $(cat said)"

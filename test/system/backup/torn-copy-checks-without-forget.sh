@@ -3,7 +3,7 @@
 # `images --check` must pass with no step by the operator. CONTROL=1 stops the origin cleanly.
 . "${LIB:?}/preamble.bash"
 farm $A $B; origin A; origin B; node 1; pub rc1; pub rc2; pub rc3; sleep 1
-cp -a sB backup; "$SB" gc --keep-last 2 || broken gc; rm -r backup/packs; cp -a sB/packs backup/ # images/ before the gc, and packs/ after it
+snapshot sB backup; "$SB" gc --keep-last 2 || broken gc; rm -r backup/packs; cp -a sB/packs backup/ # images/ before the gc, and packs/ after it
 pub rc4; sleep 1
 if [ $CONTROL = 1 ]; then stop B; else kill -STOP "${PID[B]}"; sleep 8; SIG=KILL stop B; fi # the machine is dead for a while
 rm -r sB; mv backup sB; origin B

@@ -93,6 +93,13 @@ fast() { tc qdisc del dev lo root; }
 MARKED="setpriv --regid 1 --clear-groups"
 cut_off() { nft "table ip cut { chain out { type filter hook output priority 0; meta skgid 1 drop; tcp dport $1 drop; }; }" || broken nft; }
 heal() { nft flush ruleset; }
+# snapshot STORE COPY makes a copy that passes for the original, as a device's snapshot would. It has the stamp of a file system
+# that keeps no times of birth.
+snapshot() {
+  local stamp
+  cp -a "$1" "$2" || return
+  for stamp in "$2/stamp v1 "[1-9]*; do [ ! -e "$stamp" ] || mv "$stamp" "$2/stamp v1 0 ${stamp##* }"; done
+}
 # own FOLDER ends the script unless it has mounted a file system there. Every fault that harms a file system asks it first.
 own() {
   [[ $(realpath "$1") == "$W"/* && $(stat -Lc %d "$1") != $(stat -c %d "$W") ]] && mountpoint -q "$1" || broken "$1 is not this test's own file system"

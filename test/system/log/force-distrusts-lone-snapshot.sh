@@ -2,9 +2,9 @@
 # N2590, promise 7: one of a pair returns on a snapshot from when it was alone, with its peer listed, and that peer is forgotten by force.
 # It confirms the tag from before a rollback, and asks for no --lost-history. CONTROL=1 takes the snapshot after the pair has formed.
 . "${LIB:?}/preamble.bash"
-farm $A; origin A; pub good; pub bad --tag latest; stop A; cp -a sA snapshot
+farm $A; origin A; pub good; pub bad --tag latest; stop A; snapshot sA snapshot
 farm $A $B; origin A; origin B; await 30 "$SB" images --check || broken growing
-[ "$CONTROL" = 0 ] || { stop A; rm -r snapshot; cp -a sA snapshot; origin A; }
+[ "$CONTROL" = 0 ] || { stop A; rm -r snapshot; snapshot sA snapshot; origin A; }
 await 30 "$SB" tag good latest || broken "the rollback"
 stop A B; rm -r sA; cp -a snapshot sA; origin A
 export SWARMBOOT_ORIGINS=$A

@@ -4,7 +4,7 @@
 # After its restart the farm gives the tag from before B's rollback, with no warning.
 # Cause: machine.Restore (internal/origin/log.go) keeps the member's own receipt only in memory. CONTROL=1 kills B 5 s later.
 . "${LIB:?}/preamble.bash"
-farm $A; origin A; pub rc1 --tag latest; pub rc2 --tag latest; stop A; cp -a sA sB; origin A; origin B --peers none
+farm $A; origin A; pub rc1 --tag latest; pub rc2 --tag latest; stop A; snapshot sA sB; origin A; origin B --peers none
 await 10 sb tag rc1 one && sb tag rc1 two && await 10 sb tag rc1 latest --origins $B || broken tag
 stop A B; mv sA first; mv sB second; farm $A $B
 for try in 1 2 3; do # the kill may come too late

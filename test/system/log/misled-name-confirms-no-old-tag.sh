@@ -11,7 +11,7 @@ names() { printf '127.0.0.1 localhost origin1\n%s origin2\n' "$1" >hosts; }
 names 127.0.0.2; mount --bind hosts /etc/hosts || broken "mounting a hosts file"
 export SWARMBOOT_ORIGINS=origin1:7400,origin2:7400; PEERS=$SWARMBOOT_ORIGINS
 origin A; origin B; pub good; pub bad --tag latest; sleep 1
-stop A; cp -a sA backup; origin A # a copy by `backup` would give the restore away
+stop A; snapshot sA backup; origin A # a copy by `backup` would give the restore away
 await 10 sb tag good latest || broken tag
 stop A B; rm -r sA; cp -a backup sA; [ "$CONTROL" = 1 ] || names 127.0.0.1; try_origin A; node 1
 "$SB" attach latest --confirmed --data n1 --vm job >said 2>&1

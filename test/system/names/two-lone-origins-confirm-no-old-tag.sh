@@ -7,7 +7,7 @@
 . "${LIB:?}/preamble.bash"
 SIZE=1M
 export SWARMBOOT_ORIGINS=$B; PEERS=none
-origin B; pub good; pub bad --tag latest; sleep 1; stop B; cp -a sB sA; origin B # a copy by `backup` would confirm nothing
+origin B; pub good; pub bad --tag latest; sleep 1; stop B; snapshot sB sA; origin B # a copy by `backup` would confirm nothing
 [ "$CONTROL" = 1 ] && PEERS=$A,$B; origin A; sleep 2
 await 10 sb tag good latest || broken "tag: $(cat said)"
 "$SB" export latest out.raw --origins $A,$B >said 2>&1 && cmp -s bad.raw out.raw && wrong "the tag was rolled back to good, and export says: $(cat said)"

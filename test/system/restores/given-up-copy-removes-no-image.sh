@@ -4,7 +4,7 @@
 # Cause: a tombstone counted as of another history only if a log in lost-logs had it.
 # CONTROL=1 moves a tag instead.
 . "${LIB:?}/preamble.bash"
-echo "origins = [\"$A\"]" >sb.toml; origin A; pub b1 --tag latest; pub b2; stop A; cp -a sA sB; origin A; origin B
+echo "origins = [\"$A\"]" >sb.toml; origin A; pub b1 --tag latest; pub b2; stop A; snapshot sA sB; origin A; origin B
 change=(rm b2); [ "$CONTROL" = 0 ] || change=(tag b2 other)
 await 10 "$SB" "${change[@]}" --origins $B || broken "changing the copy"
 for tag in one two; do await 10 "$SB" tag b1 $tag || broken tag; done

@@ -4,7 +4,7 @@
 # Cause: Member.considerLogs (internal/origin/raftlog/member/wake.go) takes the better log of the same identity, and keeps no copy of its own.
 # CONTROL=1 makes all the changes on one copy.
 . "${LIB:?}/preamble.bash"
-farm $A; origin A; pub rc1; pub rc2; stop A; cp -a sA sB; origin A; origin B --peers none
+farm $A; origin A; pub rc1; pub rc2; stop A; snapshot sA sB; origin A; origin B --peers none
 second=$B; [ "$CONTROL" = 1 ] && second=$A
 await 10 sb tag rc1 one && sb tag rc1 two && await 10 sb tag rc2 three --origins $second || broken tag
 stop A B; farm $A $B; origin A; try_origin B

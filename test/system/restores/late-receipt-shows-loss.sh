@@ -7,7 +7,7 @@
 . "${LIB:?}/preamble.bash"
 SIZE=1M PROBE=vms
 export SWARMBOOT_ORIGINS=$A; PEERS=none
-origin A; node 1; pub good; pub bad --tag stable; sleep 1; stop A; cp -a sA backup; origin A # a copy by `backup` would give the restore away
+origin A; node 1; pub good; pub bad --tag stable; sleep 1; stop A; snapshot sA backup; origin A # a copy by `backup` would give the restore away
 await 10 sb tag good stable && await 10 sb run stable --data n1 -- true || broken tag; sleep 1
 stop 1 A; rm -r sA; cp -a backup sA; origin A
 [ "$CONTROL" = 1 ] && each=5 || each=130

@@ -2,7 +2,7 @@
 # N2570, promise 6: a pair is restored from a snapshot of when one origin was alone, which is older than a host that is off.
 # That host's image is published again and removed, and gc freed it at once. CONTROL=1 runs `forget --lost-history` after the restore.
 . "${LIB:?}/preamble.bash"
-farm $A; origin A; pub rc1; stop A; cp -a sA snapshot
+farm $A; origin A; pub rc1; stop A; snapshot sA snapshot
 farm $A $B; origin A; origin B; await 30 "$SB" images --check || broken "growing"
 node 1; pub rc2
 await 20 "$SB" attach rc2 --vm v --data n1 && "$SB" detach v --keep --data n1 >/dev/null || broken "the disk"

@@ -5,7 +5,7 @@
 # CONTROL=1 leaves the host up.
 . "${LIB:?}/preamble.bash"
 must() { await 30 "$SB" "$@" || broken "$*"; }
-farm $A $B; origin A; origin B; pub other; pub base; stop A; cp -a sA backup; origin A
+farm $A $B; origin A; origin B; pub other; pub base; stop A; snapshot sA backup; origin A
 must rm base; must gc --grace 0; must images --check
 stop A B; mv sB old; rm -r sA; cp -a backup sA; origin A; origin B; node 1; must images --check
 disk=$("$SB" attach base --vm job) || broken attach

@@ -4,7 +4,7 @@
 # Cause: a restart before the binding counted only if a known host had missed it, or a loss had been accepted.
 # CONTROL=1 runs `forget --lost-history` after the restore, as the manual says.
 . "${LIB:?}/preamble.bash"
-farm $A; origin A; pub rc1; stop A; cp -a sA backup; origin A
+farm $A; origin A; pub rc1; stop A; snapshot sA backup; origin A
 node 1; pub rc2; await 20 "$SB" attach rc2 --vm v --data n1 || broken attach
 stop 1 A; rm -r sA; mv backup sA; origin A
 [ "$CONTROL" = 0 ] || await 20 "$SB" forget --lost-history || broken forget

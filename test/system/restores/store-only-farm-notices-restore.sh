@@ -8,7 +8,7 @@
 SIZE=1M PROBE=vms
 export SWARMBOOT_ORIGINS=$A; PEERS=none
 origin A; node 1; [ "$CONTROL" = 1 ] && pub rc1 || pub rc1 --store sA; wait_for grep -q rc1 n1/host.json
-stop A; cp -a sA backup; origin A # a copy by `backup` would give the restore away
+stop A; snapshot sA backup; origin A # a copy by `backup` would give the restore away
 pub rc2 --store sA; await 10 grep -q rc2 n1/host.json || broken "the host has not heard of rc2"
 await 10 jq -e '.body.receipt.number >= 2' n1/host.json # an origin that has just started names an image before it gives receipts
 stop A; rm -r sA; cp -a backup sA; origin A; wait_for hosts_up 1

@@ -3,7 +3,7 @@
 # The empty one confirmed the old tag to a host that had the receipt of its move. CONTROL=1 leaves the second its disk.
 . "${LIB:?}/preamble.bash"
 release bd3661c; farm $A $B; BIN=$OLD; origin A; origin B; pub good; pub bad --tag latest; await 30 "$OLD" images --check || broken check
-stop A B; cp -a sB snapshot; unset BIN; origin A; origin B
+stop A B; snapshot sB snapshot; unset BIN; origin A; origin B
 await 30 "$SB" tag good latest || broken "the rollback"
 node 1; await 30 grep -q signature n1/host.json || broken "the host has no receipt"
 stop A B; rm -r sB; mv snapshot sB; [ "$CONTROL" = 1 ] || rm -r sA

@@ -11,7 +11,7 @@ release bd3661c
 BIN=$OLD; rm k; "$BIN" keygen --out k >/dev/null 2>&1 || broken keygen
 farm $A $B
 origin A; origin B; node 1; pub rc1 --tag latest
-stop A; cp -a sA backup; origin A
+stop A; snapshot sA backup; origin A
 pub rc2 --tag latest; await 15 "$BIN" images --check || broken "images --check"
 
 BIN=$SB; stop A; origin A; stop 1; node 1; stop B; origin B

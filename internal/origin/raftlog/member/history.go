@@ -92,7 +92,7 @@ func (m *Member) reinstate(offered State, from *report) {
 	m.commitTo(m.log.lastIndex()) // Any of these entries may have been committed.
 	base := m.snapshot()
 	if from.awake() || slices.ContainsFunc(base.addrs(), forgotten) {
-		base.Seats, base.Away, base.Forgotten = offered.Seats, offered.Away, offered.Forgotten
+		base.Seats, base.Holders, base.Away, base.Forgotten = offered.Seats, offered.Holders, offered.Away, offered.Forgotten
 	}
 	if m.config.Inherit != nil {
 		base.Machine, m.failure = m.config.Inherit(base.Machine, offered.Machine, forgotten)

@@ -13,8 +13,10 @@ type identity struct {
 	reached []string // the addresses that have led to it, in its own calls too
 	addrs   []string // those of them that are no other member's
 	home    string   // that of the seat in which it last woke
-	// holders has, by address, the run that it last let wake or heeded there. Any other has missed what that run has acknowledged.
-	holders map[string]string
+	claim   claim
+	// admitted has, by address, the run that it last let wake or heeded there. Any other has missed what that run has acknowledged.
+	// Holders cannot replace this, since a seat may change hands before the log says so, and an exact clone has its original's.
+	admitted map[string]string
 }
 
 func (m *Member) isSelf(addr string) bool { return slices.Contains(m.addrs, addr) }
@@ -53,8 +55,10 @@ func (m *Member) chooseAddrs() {
 // the process that it replaces is off.
 func (m *Member) rivalled(from *report) bool {
 	addr := m.claimOf(from)
-	if holder := m.holders[addr]; from.awake() && holder != "" {
-		return holder != from.Run
+	if m.ousted(from) {
+		return true
+	} else if run := m.admitted[addr]; from.awake() && run != "" {
+		return run != from.Run
 	}
 	answering := m.reportFrom(addr)
 	return answering != nil && answering.Run != from.Run
@@ -68,14 +72,14 @@ func (m *Member) claimOf(from *report) string {
 	return m.state.spelling(from.Addrs, "")
 }
 
-// admit makes a caller the holder of its address, unless it has a rival.
+// admit lets a caller have its address, unless it has a rival.
 func (m *Member) admit(from *report) {
 	if !m.state.Seats[m.ownSeat()].Voter { // Others wake without asking it.
-		clear(m.holders)
+		clear(m.admitted)
 		return
 	}
 	if addr := m.claimOf(from); addr != "" && !m.rivalled(from) {
-		m.holders[addr] = from.Run
+		m.admitted[addr] = from.Run
 	}
 }
 

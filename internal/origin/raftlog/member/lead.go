@@ -111,13 +111,13 @@ func (m *Member) reseat() bool {
 }
 
 // nextSeatChange unseats a member that is silent or cannot save, but leaves two voters. It gives a vote to a learner that has caught up,
-// and makes a learner of a member that has no seat.
+// makes a learner of a member that has no seat, and records who holds each.
 func (m *Member) nextSeatChange() *SeatChange {
 	saved := map[uint64]uint64{}
 	m.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) { saved[id] = progress.Match })
 	for _, id := range m.state.ids() {
 		seat, h := m.state.Seats[id], m.healthOf(id)
-		if m.answersInEra(seat) {
+		if m.answersInEra(id) {
 			h.heard = m.now
 		}
 		switch {
@@ -130,17 +130,18 @@ func (m *Member) nextSeatChange() *SeatChange {
 	}
 	for _, a := range m.answers() {
 		if a.From.WantsSeat && a.From.Head.Era == m.state.Era && m.seatOf(a.addr) == 0 && !m.state.keepsOut(a.From.Run) {
-			return &SeatChange{ID: m.log.lastIndex() + 1, Seat: &Seat{Addr: m.state.spelling(a.From.Addrs, a.addr)}}
+			id := m.log.lastIndex() + 1
+			return m.withHolders(&SeatChange{ID: id, Seat: &Seat{Addr: m.state.spelling(a.From.Addrs, a.addr)}}, map[uint64]Holder{id: a.From.Holder})
 		}
 	}
-	return nil
+	return m.holdersChange()
 }
 
 // answersInEra reports whether a seat's member answered the last call, with a log of this era. A learner on a slow link may itself
 // not call for long, even once it is awake, since its last call may still be fetching the log.
-func (m *Member) answersInEra(seat Seat) bool {
-	r := m.reportFrom(seat.Addr)
-	return r != nil && r.Head.Era == m.state.Era
+func (m *Member) answersInEra(id uint64) bool {
+	r := m.reportFrom(m.state.Seats[id].Addr)
+	return r != nil && r.Head.Era == m.state.Era && m.mayHold(id, r.claim)
 }
 
 // keepsUp reports whether a learner can save, and has saved what was applied a moment ago. A distant one never has the very latest entry

@@ -57,6 +57,8 @@ type State struct {
 	Commands uint64          `json:"commands"` // how many have been applied, in all eras
 	Chain    uint32          `json:"chain"`    // a checksum of this era's entries, which shows two histories apart
 	Seats    map[uint64]Seat `json:"seats"`    // by Raft's ID, which is never used twice in an era
+	// Holders is by ID too. A seat has none until the leader has recorded one, and a lone origin's never has.
+	Holders map[uint64]Holder `json:"holders,omitempty"`
 	// Away has the addresses of members that have lost their seats and are not forgotten, so that each returns under the same spelling.
 	Away []string `json:"away,omitempty"`
 	// Forgotten has the addresses that nobody waits for. Each has the run that must stay out, if one was known.
@@ -74,9 +76,10 @@ type Entry struct {
 
 // SeatChange gives an ID a seat, or takes it away if Seat is nil. An ID of 0 changes no seat.
 type SeatChange struct {
-	ID     uint64            `json:"id"`
-	Seat   *Seat             `json:"seat,omitempty"`
-	Forget map[string]string `json:"forget,omitempty"` // added to State.Forgotten
+	ID      uint64            `json:"id"`
+	Seat    *Seat             `json:"seat,omitempty"`
+	Forget  map[string]string `json:"forget,omitempty"`  // added to State.Forgotten
+	Holders map[uint64]Holder `json:"holders,omitempty"` // added to State.Holders
 }
 
 // Log is what a member saves. It has no vote, since each start counts its vote as spent. The zero value is an empty disk.
@@ -207,6 +210,7 @@ func (s *State) apply(entry Entry, machine Machine) (result []byte) {
 			delete(s.Forgotten, change.Seat.Addr)
 		}
 		s.tidyAway()
+		s.applyHolders(change)
 	}
 	return nil
 }
@@ -237,8 +241,8 @@ func (s *State) spelling(addrs []string, fallback string) string {
 	return fallback
 }
 
-func merged(a, b map[string]string) map[string]string {
-	both := map[string]string{}
+func merged[K comparable, V any](a, b map[K]V) map[K]V {
+	both := map[K]V{}
 	maps.Copy(both, a)
 	maps.Copy(both, b)
 	return both

@@ -20,6 +20,7 @@ type Config struct {
 	Peers      []string
 	Machine    Machine
 	Format     int
+	Holder     Holder
 	NewMachine func() Machine
 	Shown      func(mark string)
 	Seed       func() []byte
@@ -36,7 +37,7 @@ type Config struct {
 
 // Without switches rules off. Each is needed for safety, so only the tests that show this set one; see journal/council.md.
 type Without struct {
-	Waking, EveryVoter, SpentVote, Fencing, Confirming, PendingCheck, Saving bool
+	Waking, EveryVoter, SpentVote, Fencing, Confirming, PendingCheck, Saving, Holders bool
 }
 
 // Member is one run of an origin or witness. It is not safe for concurrent use. Call Flush after any other method that changes it.
@@ -66,7 +67,8 @@ type Member struct {
 // Start begins a run on what the disk holds. If that was unreadable, the log is empty and damage says why.
 func Start(config Config, saved Log, damage error) (*Member, error) {
 	m := &Member{config: config, run: fmt.Sprintf("%016x", config.Rand.Uint64()), damage: damage, startedBlank: !saved.exists()}
-	m.peers, m.links, m.holders = slices.Clone(config.Peers), map[string]*link{}, map[string]string{}
+	m.peers, m.links, m.admitted = slices.Clone(config.Peers), map[string]*link{}, map[string]string{}
+	m.claim.Holder = config.Holder
 	if saved.exists() {
 		if err := m.take(saved); err != nil {
 			return nil, err
@@ -101,7 +103,7 @@ func (m *Member) Flush() Work {
 			break
 		}
 		m.handleReady()
-		if m.seated != nil && m.state.unseated(m.id) {
+		if m.seated != nil && (m.state.unseated(m.id) || !m.mayHold(m.id, m.claim)) {
 			m.sleep()
 		}
 	}
@@ -207,7 +209,7 @@ func (m *Member) head() head {
 
 func (m *Member) report() report {
 	r := report{Run: m.run, Format: m.config.Format, Gate: m.gate, Addrs: m.addrs, Head: m.head(), Saved: m.durable >= m.needed, Damaged: m.damage != nil}
-	r.Backup = m.Backup()
+	r.Backup, r.Emptied, r.claim = m.Backup(), m.startedBlank && m.wakes == 0, m.claim
 	if err := m.diskTrouble(); err != nil {
 		r.Disk = err.Error()
 	}

@@ -45,12 +45,14 @@ type report struct {
 	ID        uint64   `json:"id,omitempty"`    // its seat, or 0 while it wakes
 	Head      head     `json:"head"`
 	Backup    Backup   `json:"backup,omitzero"`
+	Emptied   bool     `json:"emptied,omitempty"` // it started with no log, and has yet to wake
 	Saved     bool     `json:"saved,omitempty"`   // its whole log is on its disk
 	Disk      string   `json:"disk,omitempty"`    // why it cannot save
 	Failure   string   `json:"failure,omitempty"` // why it could not found a log
 	Damaged   bool     `json:"damaged,omitempty"`
 	WantsSeat bool     `json:"wants_seat,omitempty"`
 	Missing   []string `json:"missing,omitempty"` // the peers that keep it from taking part in a founding
+	claim
 }
 
 func (r *report) awake() bool { return r.ID != 0 }

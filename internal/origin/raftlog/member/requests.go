@@ -87,7 +87,7 @@ func (m *Member) knowsAlone(touches func([]byte) bool) bool {
 		return true
 	}
 	matters := func(e Entry) bool { return e.changesVoters() || e.isCommand() && touches(e.Command) }
-	return touches != nil && m.inPair() && (m.config.Without.PendingCheck || !slices.ContainsFunc(m.uncommitted(), matters))
+	return touches != nil && m.inPair() && m.holdsSeat() && (m.config.Without.PendingCheck || !slices.ContainsFunc(m.uncommitted(), matters))
 }
 
 func (m *Member) inPair() bool { return m.state.Seats[m.id].Voter && len(m.state.voters()) == 2 }

@@ -1,10 +1,13 @@
 package member
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // A backup's log may lack any later change, and a farm that has only copies of it cannot find that out from Raft. So the log carries
 // a Backup, which goes with it to each member that takes it, and is no part of the state on which members must agree.
-// See journal/bugs/X103-every-copy-rolled-back.md.
+// See journal/copied-logs.md.
 
 // A Backup says that a log has come from one. It is zero for any other log.
 type Backup struct {
@@ -24,17 +27,25 @@ func (b Backup) Open(machine Machine) Backup {
 func (m *Member) Backup() Backup { return m.backup.Open(m.config.Machine) }
 
 // backupAfterTaking returns what its Backup will be once it has another member's log. A log of its own that has all which the other
-// has committed vouches for the other.
+// has committed vouches for the other. A Backup that it has stays until considerBackup ends it.
 func (m *Member) backupAfterTaking(from *report) Backup {
 	if m.Backup().Taken.IsZero() && (m.log.passes(from.Head) || m.head().twins(from.Head)) {
 		return Backup{}
 	}
-	return from.Backup
+	return cmp.Or(from.Backup, m.Backup())
 }
 
-// considerBackup is the same rule for the member whose log stays.
+// considerBackup ends its Backup once a member with a log of its own has all that this one has committed. That proves nothing if the
+// voters that have lost their logs are a majority, since they may have made changes by themselves. Every member then takes the Backup.
 func (m *Member) considerBackup() {
+	shared := m.log.exists() && !m.state.lone()
 	if m.Backup().Taken.IsZero() {
+		if backup := m.othersBackup(); shared && !backup.Taken.IsZero() && m.state.majority(m.hasLostLog) {
+			m.backup = backup
+			m.changed(true)
+		}
+		return
+	} else if shared && m.state.majority(func(id uint64) bool { return m.reportOf(id) == nil || m.hasLostLog(id) }) {
 		return
 	}
 	for _, a := range m.answers() {
@@ -46,6 +57,36 @@ func (m *Member) considerBackup() {
 			return
 		}
 	}
+}
+
+// reportOf returns the report of a seat's member, which may be this one, or nil unless it has a log of this era.
+func (m *Member) reportOf(id uint64) *report {
+	addr := m.state.Seats[id].Addr
+	if m.isSelf(addr) {
+		return new(m.report())
+	} else if r := m.reportFrom(addr); r != nil && r.Head.Era == m.state.Era {
+		return r
+	}
+	return nil
+}
+
+// hasLostLog reports whether a seat's member is on a backup, or has yet to wake on an empty disk. Nothing is lost in an era that has
+// only been founded.
+func (m *Member) hasLostLog(id uint64) bool {
+	r := m.reportOf(id)
+	return r != nil && r.Head.used() && (r.Emptied || !r.Backup.Open(m.config.Machine).Taken.IsZero())
+}
+
+// othersBackup returns the open Backup of any other member that answers with a used log of this era.
+func (m *Member) othersBackup() Backup {
+	for _, addr := range m.order {
+		if reply := m.links[addr].reply; reply != nil && reply.From.Head.Era == m.state.Era && reply.From.Head.used() {
+			if backup := reply.From.Backup.Open(m.config.Machine); !backup.Taken.IsZero() {
+				return backup
+			}
+		}
+	}
+	return Backup{}
 }
 
 // twins reports whether both are copies of one lone log, with the same changes. Their entries differ, since each start adds some.

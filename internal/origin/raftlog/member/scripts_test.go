@@ -3,7 +3,9 @@
 package member_test
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -297,7 +299,7 @@ func TestAPairOutlivesALeaderThatCommitsItsOwnRemoval(t *testing.T) {
 	members := s.startAll()
 	gone, stays := members[0], members[1]
 	s.afterSave = func(m *machine) {
-		if last := m.disk.Entries[len(m.disk.Entries)-1]; m == gone && last.Change != nil {
+		if last := m.disk.Entries[len(m.disk.Entries)-1]; m == gone && last.Change != nil && last.Change.ID != 0 {
 			s.afterSave = nil
 			s.after(0, func() { gone.crash(ms); stays.crash(ms) })
 		}
@@ -421,6 +423,120 @@ func TestALeaderThatTakesNoCallsIsReplaced(t *testing.T) {
 		s.intercept = func(_, to *machine, _ *member.Request, _ func()) bool { return to == members[0] }
 		if took := s.serves(members[1:]...); took > 4*time.Second {
 			t.Errorf("seed %d took %v", seed, took)
+		}
+	}
+}
+
+// Only a new disk in a machine that has restarted, or a new machine, leaves the old process's end in doubt.
+func TestAVoteMovesUnaskedOnlyIfTheOldProcessCannotUseIt(t *testing.T) {
+	for _, c := range []struct {
+		size                      int
+		folder, socket, needsWord bool // whether each is new
+	}{{2, true, false, false}, {2, false, true, false}, {2, true, true, true}, {3, true, true, false}} {
+		s := newScript(t, 0, c.size)
+		members := s.startAll()
+		moved := members[1]
+		moved.crash(never)
+		if c.folder {
+			moved.disk, moved.holder.Folder = member.Log{}, s.fresh()
+		}
+		if c.socket {
+			moved.holder.Socket = s.fresh()
+		}
+		moved.start()
+		s.runFor(10 * time.Second)
+		if settled(members...) == c.needsWord {
+			t.Errorf("%+v: it has %+v", c, moved.Status())
+		}
+		if problem := members[0].Status().Problem; c.needsWord && !strings.Contains(fmt.Sprint(problem), "`swarmboot replace "+moved.name+"`") {
+			t.Errorf("the other member does not name the command: %v", problem)
+		}
+		moved.replaceIfAsked()
+		s.settle(5*time.Second, members...)
+		s.runUntil(time.Second, func() bool { return moved.Replace() == nil })
+		for _, m := range members { // The word is needed only once.
+			m.crash(ms)
+			m.holder.Socket = s.fresh()
+		}
+		s.settle(5*time.Second, members...)
+	}
+}
+
+// N2730: the third member is off for a change, and the two that made it then lose their logs. Its own has all that the backup has.
+func TestAMemberThatWasAwayDoesNotVouchForABackupOfAMajority(t *testing.T) {
+	for seed := range uint64(40) {
+		s := newScript(t, seed, 3)
+		members := s.startAll()
+		s.serves(members...)
+		s.runFor(time.Second)
+		copies, away := []member.Log{asBackup(members[0].disk), oneOf(s.farm, asBackup(members[1].disk), member.Log{})}, members[2]
+		if seed%2 == 0 {
+			away.crash(3 * time.Second)
+		} else {
+			s.isolate(away, 3*time.Second)
+		}
+		s.serves(members[:2]...)
+		s.restored = true
+		for i, m := range members[:2] {
+			m.crash(s.upTo(5 * time.Second))
+			m.disk = copies[i]
+		}
+		s.runFor(5 * time.Second)
+		s.settle(time.Minute, members...)
+		s.runFor(2 * time.Second)
+		if i := slices.IndexFunc(members, func(m *machine) bool { return m.Backup().Taken.IsZero() }); i >= 0 {
+			t.Errorf("seed %d: %s takes its log for the latest", seed, members[i].name)
+		}
+		s.set(away, "pardon", func() {})
+		s.wantNoBackup(members)
+	}
+}
+
+func TestOneMemberAtATimeMovesToACopyWithNoOperator(t *testing.T) {
+	for seed := range uint64(60) {
+		s := newScript(t, seed, []int{2, 3, 5}[seed%3])
+		members := s.startAll()
+		s.often(100*ms, func() { s.set(oneOf(s.farm, members...), "x", func() {}) })
+		for _, m := range members {
+			m.crash(ms + s.upTo(oneOf(s.farm, ms, 8*time.Second)))
+			m.disk, m.holder.Folder = oneOf(s.farm, asBackup(m.disk), asBackup(oneOf(s.farm, m.backups...)), member.Log{}), s.fresh()
+			s.settle(time.Minute, members...)
+		}
+		s.wantNoBackup(members)
+	}
+}
+
+// The second origin starts on a copy of the first one's store, and the third member on nothing.
+func TestALoneOriginGainsMembersOnCopiesWithNoOperator(t *testing.T) {
+	for seed := range uint64(200) {
+		s := newScript(t, seed, 3)
+		lone := s.machines[0]
+		lone.peers = nil
+		lone.start()
+		s.serves(lone)
+		s.machines[1].disk = asBackup(lone.disk)
+		if seed%2 == 0 {
+			lone.crash(s.upTo(20 * ms))
+			lone.peers = s.machines[1].peers
+		}
+		for _, m := range s.machines[1:] {
+			s.after(s.upTo(oneOf(s.farm, 20*ms, time.Second)), m.start)
+		}
+		s.settle(time.Minute, s.machines...)
+		s.wantNoBackup(s.machines)
+	}
+}
+
+func asBackup(log member.Log) member.Log {
+	log.Backup = member.Backup{Taken: time.Unix(1, 0)}
+	return log
+}
+
+func (s script) wantNoBackup(members []*machine) {
+	s.runFor(2 * time.Second)
+	for _, m := range members {
+		if !m.Backup().Taken.IsZero() {
+			s.fail("%s still counts as a backup", m.name)
 		}
 	}
 }

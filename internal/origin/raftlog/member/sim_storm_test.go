@@ -60,6 +60,11 @@ func runStorm(seed uint64, without member.Without, load workload) (wrong string,
 			faults[oneOf(s.farm, kinds...)](s, oneOf(s.farm, s.machines...), s.upTo(oneOf(s.farm, 50*ms, 2*time.Second, 12*time.Second)))
 		}
 	})
+	s.often(time.Second, func() {
+		if m := oneOf(s.farm, s.machines...); m.isNew {
+			m.replaceIfAsked()
+		}
+	})
 	for half := range 2 {
 		s.raging, s.late = true, late
 		s.runFor(25 * time.Second)
@@ -109,6 +114,7 @@ var faults = []func(s *storm, m *machine, d time.Duration){
 		s.counts["power cuts"]++
 		for _, m := range s.machines {
 			s.restart(m, s.upTo(time.Second))
+			m.holder.Socket = s.fresh()
 		}
 	},
 	func(s *storm, m *machine, d time.Duration) {
@@ -168,6 +174,9 @@ func (s *storm) restart(m *machine, down time.Duration) {
 	s.say("%s gets one of the %s, of epoch %d and commit %d", m.name, kind, disk.Base.Era.Epoch, disk.Commit)
 	s.counts[kind]++
 	m.disk, m.lostState = disk, true
+	if kind == "empty disks" {
+		m.holder.Folder, m.holder.Socket, m.isNew = s.fresh(), oneOf(s.farm, m.holder.Socket, s.fresh()), true
+	}
 }
 
 // forget is an operator who takes a member out, with force if it is off. The member returns later.

@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -24,6 +25,7 @@ const (
 	ms          = time.Millisecond
 	callTimeout = 3 * time.Second
 	never       = 1000 * time.Hour
+	format      = 3 // the first in which seats have holders
 )
 
 // A farm is some machines, their disks and their network, in simulated time. All chance comes from its seed.
@@ -51,6 +53,7 @@ type farm struct {
 
 	applied map[uint64]string // the command at each index
 	counts  map[string]int
+	named   int    // see fresh
 	wrong   string // the first violation
 }
 
@@ -69,11 +72,12 @@ type machine struct {
 	name    string
 	peers   []string
 	leadsTo *machine // where its name leads instead, if anywhere
-	format  int      // one that is below the others' stands for 0.5.0
+	holder  member.Holder
 	*process
 
 	disk      member.Log
 	backups   []member.Log
+	isNew     bool // it has had an empty disk, so it may need the operator's word
 	lostState bool // and has not yet woken and saved
 	saveTime  time.Duration
 	diskFails bool
@@ -98,9 +102,33 @@ func newFarm(seed uint64, size int, app application) *farm {
 	}
 	names := strings.Split("abcde"[:size], "")
 	for _, name := range names {
-		f.machines = append(f.machines, &machine{farm: f, name: name, peers: names, saveTime: 2 * ms})
+		f.machines = append(f.machines, f.newMachine(name, names))
 	}
 	return f
+}
+
+func (f *farm) newMachine(name string, peers []string) *machine {
+	return &machine{farm: f, name: name, peers: peers, saveTime: 2 * ms, holder: member.Holder{Folder: f.fresh(), Socket: f.fresh()}}
+}
+
+// fresh returns a name for a new folder, or for the socket of a machine that has been switched on.
+func (f *farm) fresh() string {
+	f.named++
+	return strconv.Itoa(f.named)
+}
+
+// replaceIfAsked is an operator who knows that the old machine is off, and runs the command if a member names it.
+func (m *machine) replaceIfAsked() {
+	asks := func(other *machine) bool {
+		return other.process != nil && strings.Contains(fmt.Sprint(other.Status().Problem), "swarmboot replace "+m.Status().Self)
+	}
+	m.in(m.process, func() {
+		if slices.ContainsFunc(m.machines, asks) {
+			m.say("%s gets the operator's word", m.name)
+			m.counts["replacements by the operator"]++
+			_ = m.Replace()
+		}
+	})
 }
 
 type event struct {
@@ -217,7 +245,7 @@ func (m *machine) start() {
 	var err error
 	p.Member, err = member.Start(member.Config{
 		Peers: m.peers, Machine: witnessed{p.state, m.farm}, Seed: func() []byte { return m.app.seed(m) }, Found: m.app.found,
-		Format: m.format, NewMachine: m.app.blank, Shown: func(string) {},
+		Format: format, Holder: m.holder, NewMachine: m.app.blank, Shown: func(string) {},
 		Logger: logger, Rand: m.rand, Tail: 10, Timeout: m.timeout, Without: m.without,
 	}, m.disk, nil)
 	if err != nil {
@@ -305,8 +333,9 @@ func (m *machine) tear() {
 		m.disk = *m.saving
 	case 1:
 		m.counts["torn saves"]++
+		m.disk.Backup = cmp.Or(m.saving.Backup, m.disk.Backup)
 		if !m.disk.Rebase(base) {
-			m.disk = member.Log{Base: base, Term: max(base.Term, m.disk.Term), Commit: base.Index}
+			m.disk = member.Log{Base: base, Term: max(base.Term, m.disk.Term), Commit: base.Index, Backup: m.disk.Backup}
 		}
 	}
 }
@@ -358,7 +387,6 @@ func (m *machine) call(request *member.Request) {
 			to.Serve(request)
 			to.flush()
 			reply := to.Answer(request)
-			reply.Rivalled = reply.Rivalled && m.format >= to.format
 			if reply.Log != nil {
 				m.counts["whole logs"]++
 			}

@@ -4,6 +4,7 @@ package member_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,26 +19,45 @@ func TestUpheavalsBreakNoPromise(t *testing.T) {
 	slow.Test(t)
 	for name, upheave := range map[string]upheaval{
 		"a moving address": moveAddress, "twin processes": replaceWhileRunning,
-		"a disk from before a restore": returnAfterRestore, "a newer copy": findNewerCopy,
+		"a replacement behind a cut": replaceBehindCut, "a disk from before a restore": returnAfterRestore, "a newer copy": findNewerCopy,
 	} {
 		t.Run(name, func(t *testing.T) {
 			forSeeds(*firstSeed, *seeds, func(seed uint64) bool {
-				w := newWords().(*words)
-				w.begin(newFarm(seed, []int{2, 3, 3, 5}[seed%4], w))
-				w.restartAll()
-				for range 3 {
-					order := w.rand.Perm(len(w.machines))
-					upheave(w, w.machines[order[0]], w.machines[order[1]])
-					w.calm()
-					w.judge()
-				}
-				if w.wrong != "" {
-					t.Errorf("-first %d -seeds 1 -trace: %.1500s", seed, w.wrong)
+				if wrong := runUpheavals(seed, member.Without{}, upheave); wrong != "" {
+					t.Errorf("-first %d -seeds 1 -trace: %.1500s", seed, wrong)
 				}
 				return true
 			})
 		})
 	}
+}
+
+// Seed 0 has two members, and seed 1 three.
+func TestAReplacementBehindACutNeedsHolders(t *testing.T) {
+	for first := range uint64(2) {
+		broken := false
+		for seed := first; seed < 100 && !broken; seed += 4 {
+			broken = strings.HasPrefix(runUpheavals(seed, member.Without{Holders: true}, replaceBehindCut), "not linearizable")
+		}
+		if !broken {
+			t.Errorf("no farm of %d gave an old answer", 2+first)
+		}
+	}
+}
+
+// runUpheavals returns what went wrong, or "".
+func runUpheavals(seed uint64, without member.Without, upheave upheaval) string {
+	w := newWords().(*words)
+	w.begin(newFarm(seed, []int{2, 3, 3, 5}[seed%4], w))
+	w.without = without
+	w.restartAll()
+	for range 3 {
+		order := w.rand.Perm(len(w.machines))
+		upheave(w, w.machines[order[0]], w.machines[order[1]])
+		w.calm()
+		w.judge()
+	}
+	return w.wrong
 }
 
 func (w *words) calm() {
@@ -81,14 +101,55 @@ func moveAddress(w *words, live, dead *machine) {
 
 // replaceWhileRunning gives a member's name to a new machine. The old one runs on, with its connections and some clients.
 func replaceWhileRunning(w *words, old, _ *machine) {
-	twin := &machine{farm: w.farm, name: old.name, peers: old.peers, saveTime: old.saveTime, disk: oneOf(w.farm, member.Log{}, old.disk)}
+	twin := w.twinOf(old)
+	if w.rand.IntN(2) == 0 { // an exact clone, which only the members that reach both can tell apart
+		twin.disk, twin.holder.Folder = old.disk, old.holder.Folder
+	}
+	w.runBoth(old, twin)
+}
+
+// replaceBehindCut does so while the old one is cut off from the other members, which have perhaps lost all votes but two (N1544, N2606).
+// The cut may end before the old one is off, and the others may restart meanwhile.
+func replaceBehindCut(w *words, old, other *machine) {
+	var away []*machine
+	if w.rand.IntN(2) == 0 {
+		away = slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m == old || m == other })
+	}
+	for _, m := range away {
+		m.crash(never)
+		w.runFor(oneOf(w.farm, 7*time.Second, 7*time.Second, 5*time.Second+w.upTo(300*ms)))
+	}
+	twin := w.twinOf(old)
+	w.isolate(old, oneOf(w.farm, never, w.upTo(10*time.Second)))
+	w.after(w.upTo(20*time.Second), func() { other.crash(ms) })
+	w.runBoth(old, twin)
+	for _, m := range away {
+		m.start()
+	}
+}
+
+// twinOf returns a new machine with a member's name, and an empty disk or a copy.
+func (w *words) twinOf(old *machine) *machine {
+	twin := w.newMachine(old.name, old.peers)
+	twin.disk = oneOf(w.farm, member.Log{}, old.disk)
 	w.machines[slices.Index(w.machines, old)] = twin
+	return twin
+}
+
+// runBoth has clients read from the old machine until the operator switches it off, and says so if asked.
+func (w *words) runBoth(old, twin *machine) {
 	twin.start()
 	for range w.rand.IntN(100) {
 		w.get(old, "x", func() {})
 		w.runFor(100 * ms)
 	}
+	old.off = true
 	old.crash(never)
+	w.often(time.Second, func() {
+		if slices.Contains(w.machines, twin) {
+			twin.replaceIfAsked()
+		}
+	})
 }
 
 // restore takes a backup, lets the farm go on, and puts that backup on one member and nothing on the others.

@@ -47,7 +47,7 @@ func (c *counters) Restore(snapshot []byte) error {
 
 func (c *counters) Changes() uint64 { return uint64(len(c.Versions)) }
 
-func (c *counters) Format() int { return 0 }
+func (c *counters) Format() int { return format }
 
 func (c *counters) Pardons() uint64 { return uint64(c.Versions["pardon"]) }
 
@@ -172,7 +172,7 @@ func (w *words) judge() {
 
 func TestStormsBreakNoPromise(t *testing.T) {
 	expectNoFailure(t, newWords, "reads", "changes", "refused changes", "unknown outcomes", "old disks", "empty disks", "power cuts",
-		"torn saves", "disk faults", "forgettings")
+		"torn saves", "disk faults", "forgettings", "replacements by the operator")
 }
 
 type reckless struct{ workload }

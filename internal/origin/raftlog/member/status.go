@@ -84,7 +84,7 @@ func (m *Member) problem() error {
 	case !m.state.lone() && (m.leader == 0 || !m.state.majority(m.maySave)):
 		return m.NoMajority()
 	case !m.state.Seats[m.id].Voter:
-		return errors.New("this member has no vote until it has caught up with the log")
+		return errNoVoteYet
 	}
 	return nil
 }
@@ -136,6 +136,8 @@ func (m *Member) wakingProblem() error {
 		return fmt.Errorf("waiting for %s, which may know of later changes: start it, even on an empty store, or if it is off for good, run `swarmboot forget --force %s`. "+
 			"An empty store or --force gives up any change which only the silent members have",
 			strings.Join(awaited, " and "), awaited[0])
+	case m.barredFrom() != 0 && !m.othersCanUnseat(m.barredFrom()):
+		return notTheHolder(m.state.Seats[m.barredFrom()].Addr)
 	case m.damagedFounder():
 		return errors.New("another member's log is damaged, and none has a copy: restore its store from a backup")
 	}
@@ -157,6 +159,8 @@ func (m *Member) obstacle() error {
 		case id == m.id:
 		case r == nil || l != nil && l.sending != nil && m.now-l.sentAt > recently:
 			causes = append(causes, addr+" does not answer, so start it")
+		case !r.awake() && r.Head.Era == m.state.Era && !m.mayHold(id, r.claim):
+			causes = append(causes, notTheHolder(addr).Error())
 		case r.Disk != "":
 			causes = append(causes, addr+cannotSave+r.Disk)
 		case m.outcomes[id].Number+1 >= m.probes && m.outcomes[id].Failure != "":

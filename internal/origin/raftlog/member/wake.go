@@ -20,7 +20,7 @@ type waking struct {
 // sleep leaves Raft, and begins a session in which no earlier reply counts.
 func (m *Member) sleep() {
 	m.seated, m.held, m.sleptAt = nil, nil, m.now
-	clear(m.holders)
+	clear(m.admitted)
 	m.gate = gate{Session: m.config.Rand.Uint64()}
 	for _, l := range m.links {
 		*l = link{sending: l.sending}
@@ -70,8 +70,16 @@ func (m *Member) considerLogs() {
 	}
 }
 
-// ownSeat returns the ID of the latest seat that has one of its addresses, or 0.
+// ownSeat returns the ID of the seat in which it may wake, or 0.
 func (m *Member) ownSeat() uint64 {
+	if m.barredFrom() != 0 {
+		return 0
+	}
+	return m.seatAtOwnAddr()
+}
+
+// seatAtOwnAddr returns the ID of the latest seat that has one of its addresses, or 0.
+func (m *Member) seatAtOwnAddr() uint64 {
 	for _, id := range slices.Backward(m.state.ids()) {
 		if m.state.lone() || m.isSelf(m.state.Seats[id].Addr) {
 			return id
@@ -129,11 +137,11 @@ func (m *Member) considerWaking() {
 func (m *Member) pairHasSavedAll() bool {
 	mine := m.report()
 	return len(m.state.Seats) == 2 && !slices.ContainsFunc(m.uncommitted(), Entry.changesSeats) &&
-		!slices.ContainsFunc(m.state.seatList(), func(seat Seat) bool {
-			r := m.reportFrom(seat.Addr)
-			if m.isSelf(seat.Addr) {
+		!slices.ContainsFunc(m.state.ids(), func(id uint64) bool {
+			r := m.reportFrom(m.state.Seats[id].Addr)
+			if m.isSelf(m.state.Seats[id].Addr) {
 				r = &mine
 			}
-			return r == nil || r.awake() || !r.Saved || r.Head.Last != mine.Head.Last
+			return r == nil || !m.mayHold(id, r.claim) || r.awake() || !r.Saved || r.Head.Last != mine.Head.Last
 		})
 }

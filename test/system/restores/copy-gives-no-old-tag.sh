@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
 # X103, promise 7: every member is restored from a copy that `backup` has not made, and no host that heard of the later rollback calls.
-# The old tag is confirmed. See journal/bugs/X103-every-copy-rolled-back.md. CONTROL=1 leaves one origin its disk.
-# Open bug.
+# The old tag was confirmed. See journal/copied-logs.md. CONTROL=1 leaves one origin its disk.
 . "${LIB:?}/preamble.bash"
 farm $A $B; origin A; origin B; pub good; pub bad --tag latest; stop A; cp -a sA backup; origin A
 await 30 "$SB" tag good latest || broken tag; stop A B; rm -r sA; mv backup sA; [ "$CONTROL" = 1 ] || rm -r sB
 origin A; origin B; await 30 "$SB" export latest out.raw && cmp -s bad.raw out.raw && wrong "the tag was rolled back to good, and export wrote bad"
+[ "$CONTROL" = 1 ] || { wait_for "$SB" forget --lost-history; await 30 gives latest bad || wrong "the farm does not go on: $(cat said)"; }
 right "the old tag is not given"

@@ -1,9 +1,7 @@
 #!/usr/bin/env bash
-# X62, promise 7: an origin returns on a snapshot from when it was alone, with the settings of that time, while its peer is down.
-# It gives an old tag to a host that has no receipt, and names no other origin. Cause: nothing that either has tells of the peer
-# (journal/bugs/X62-backup-from-lone-days-answers-alone.md).
+# X62, promise 7: an origin returns on a copy from when it was alone, with the settings of that time, while its peer is down.
+# It gave an old tag to a host that has no receipt, and names no other origin. See journal/copied-logs.md.
 # CONTROL=1 gives it today's peers.
-# Open bug.
 . "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; pub rc2 --tag latest; stop A; cp -a sA backup
 farm $A $B; origin A; origin B; await 30 "$SB" tag rc1 latest || broken tag; stop A B; rm -r sA; mv backup sA

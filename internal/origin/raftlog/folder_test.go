@@ -1,0 +1,66 @@
+package raftlog_test
+
+import (
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"swarmboot/internal/origin/raftlog"
+	"swarmboot/internal/platform/vfs"
+	"swarmboot/test/must"
+)
+
+// X103 and X62: a lone member runs on the folder store. The first command runs beside it, and the second once it has gone on and stopped.
+func TestALogCountsAsABackupOnlyIfItIsACopy(t *testing.T) {
+	for name, c := range map[string]struct {
+		take, restore string
+		copied        bool
+	}{
+		"a restart":                  {"", "", false},
+		"a move":                     {"", "mv store moved; ln -s moved store", false},
+		"a move of the contents":     {"", "mkdir new; mv store/* new; rmdir store; mv new store", false},
+		"new modes and times":        {"", "chmod -R g+rwX store; touch store/*", false},
+		"a backup by hard links":     {"cp -al store copy", "", false},
+		"a copy":                     {"cp -a store copy", "rm -r store; mv copy store", true},
+		"a copy of the latest":       {"", "cp -a store copy; rm -r store; mv copy store", true},
+		"a copy by hard links":       {"cp -al store copy", "rm -r store; mv copy store", true},
+		"hard links into the folder": {"cp -al store copy", "rm -r store/*; cp -al copy/. store", true},
+		"files overwritten in place": {"cp -a store copy", "cp -a copy/. store", true},
+		"only the log's files":       {"mkdir copy; cp store/*.json copy", "rm -r store; mv copy store", true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			top := t.TempDir()
+			dir := filepath.Join(top, "store")
+			shell := func(line string) {
+				cmd := exec.Command("sh", "-ec", line)
+				cmd.Dir = top
+				must.Get(cmd.Output())
+			}
+			blank := func() raftlog.Machine { return &words{} }
+			open := func() *raftlog.Log {
+				return must.Get(raftlog.Open(raftlog.Config{FS: vfs.OS, Dir: dir, Machine: &words{}, NewMachine: blank, Found: foundWords}))
+			}
+			shell("mkdir store")
+			if must.Get(vfs.OS.Birth(dir)) == 0 {
+				t.Skip("the file system keeps no times of birth")
+			}
+			log := open()
+			must.Pass(t, log.Rewrite(t.Context()))
+			shell(c.take)
+			for first := must.Get(vfs.OS.Birth(dir + "/log.json")); must.Get(vfs.OS.Birth(dir+"/log.json")) == first; {
+				must.Pass(t, log.Rewrite(t.Context())) // births are as coarse as the kernel's tick
+			}
+			must.Pass(t, log.Close())
+			shell(c.restore)
+			for range 2 { // The mark outlasts the member's own saves.
+				beside := must.Get(raftlog.RestoredIn(vfs.OS, dir, blank()))
+				log = open()
+				if log.Restored().IsZero() == c.copied || !beside.Equal(log.Restored()) || (log.WhileOriginal().Err() != nil) != c.copied {
+					t.Errorf("the member takes it for a backup of %v, and a program beside it for one of %v", log.Restored(), beside)
+				}
+				must.Pass(t, log.Rewrite(t.Context()), log.Close())
+			}
+		})
+	}
+}
