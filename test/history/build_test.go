@@ -60,6 +60,12 @@ var (
 		{"internal/origin/ingest/finish.go", "u.shelveWithHelp(record); err != nil", `u.shelveWithHelp(record); err != nil && planted != "skip-reread"`},
 		{"internal/origin/ingest/binding.go", ") OfferImage(", ") unplantedOfferImage("},
 		{"internal/origin/ingest/upload.go", "lacks, err := lease.Lacks(", `serve.PlantedDelay(u.config.Dir, "offer"); lacks, err := lease.Lacks(`},
+		{"internal/origin/raftlog/folder.go", `return written.Folder == "" ||`, `return os.Getenv("PLANT") == "trust-copies" || written.Folder == "" ||`},
+		{"internal/origin/raftlog/folder.go", "func SocketOf(listening string) string {",
+			`func SocketOf(listening string) string { if os.Getenv("PLANT") == "any-holder" { return listening }`},
+		{"internal/origin/restored.go", "if holder.IsFarm() {\n\t\t\treturn h(", `if holder.IsFarm() || os.Getenv("PLANT") == "trust-keys" { return h(`},
+		{"internal/origin/restored.go", "if !keys.Peer(", `if os.Getenv("PLANT") != "trust-keys" && !keys.Peer(`},
+		{"internal/origin/restored.go", "import (", `import ("os"`},
 		{"internal/origin/log.go", ") propose(", ") unplantedPropose("},
 		{"internal/origin/resolve.go", "o.catalog.Touching(q.Name)); err != nil", `o.catalog.Touching(q.Name)); err != nil && planted != "answer-asleep"`},
 		{"internal/origin/originclient/tag.go", "cmp.Or(least, 1)", `map[bool]int{false: cmp.Or(least, 1)}[piece.Plant == "need-all"]`},
@@ -86,7 +92,8 @@ var (
 )
 
 // membersPlants are the bugs and faults that origins and witnesses have. The rest are those of hosts or of commands.
-var membersPlants = []string{"forget-spared", "no-trash", "late-move", "reuse-name", "answer-asleep", "names-wait", "drop-change", "deny-change", "skip-reread", "delay"}
+var membersPlants = []string{"forget-spared", "no-trash", "late-move", "reuse-name", "answer-asleep", "names-wait", "drop-change", "deny-change", "skip-reread", "delay",
+	"trust-copies", "trust-keys", "any-holder"}
 
 // binaries are what most tests share. The folder lasts as long as the package's tests.
 var binaries struct {

@@ -56,6 +56,7 @@ func Check(r *Record) Verdict {
 		c.account(a)
 	}
 	c.peers()
+	c.revokedKeys()
 	c.usage()
 	for _, c.Record = range r.histories() {
 		c.byName = c.outlines()

@@ -28,6 +28,7 @@ type Record struct {
 	Abandoned      []uint64 // the keys of pieces with guests' writes that a failed commit made
 	Lives          []*Life
 	Commands       []Command
+	Revoked        []Command // those whose key had been revoked before they began, which are not among Commands
 	Stores         []Store
 	Repairs        []Repair
 	Restore        *Restore

@@ -8,7 +8,7 @@ import (
 // Restore is the return of every member to one backup.
 type Restore struct {
 	Backup Span          // of the command that made it, which succeeded
-	At     time.Duration // no recorded command was running then
+	At     time.Duration // when the farm may first answer from it; no recorded command was running then
 }
 
 // histories returns the records in each of which the commands must have one order. A restore makes two: the one that it ends,
