@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,6 +19,7 @@ import (
 	"swarmboot/internal/swarm/cache"
 	"swarmboot/test/bubble"
 	"swarmboot/test/loopback"
+	"swarmboot/test/memnet"
 	"swarmboot/test/must"
 )
 
@@ -160,37 +160,11 @@ func TestStopInterruptsWaitingWork(t *testing.T) {
 	})
 }
 
-// distant delays each request by a millisecond. On the tests' clock, all else that a guest waits for takes no time.
-type distant struct{ net.Listener }
-
-type distantConn struct {
-	net.Conn
-	writes atomic.Int32
-}
-
-func (l distant) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	return &distantConn{Conn: conn}, err
-}
-
-func (c *distantConn) Write(p []byte) (int, error) {
-	c.writes.Add(1)
-	return c.Conn.Write(p)
-}
-
-func (c *distantConn) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
-	if c.writes.Load() > 1 { // the first is the handshake's, which holds a mutex
-		time.Sleep(time.Millisecond)
-	}
-	return n, err
-}
-
 func TestAQuietBootIsTimedAndHandedIn(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		f := newFarm(t)
 		f.stopOrigin()
-		f.startOriginOn(distant{must.Get(network.Listen("tcp", f.addr))})
+		f.startOriginOn(memnet.Distant(must.Get(network.Listen("tcp", f.addr))))
 		h := f.newHost(noPlacement, func(c *Config) { c.Quiet = 100 * time.Millisecond })
 		h.attach("unused", "rc")
 		disk := h.attach("vm", "rc")

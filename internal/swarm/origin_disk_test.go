@@ -12,6 +12,7 @@ import (
 	"swarmboot/internal/swarm/link"
 	"swarmboot/internal/swarm/sendqueue"
 	"swarmboot/internal/swarm/wire"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 )
 
@@ -35,6 +36,7 @@ func (f *farm) await(what string, event <-chan struct{}) {
 }
 
 // The caller takes nothing until it has asked for far more than a socket holds. Each complaint shows that the origin still listens.
+// It is about the kernel's sockets, so it runs on the real clock.
 func TestAFullSocketStopsNoRequestAndLosesNoByte(t *testing.T) {
 	f := newFarm(t)
 	heard, allAsked, pieces := make(chan struct{}, 1), make(chan struct{}), make(chan struct{}, len(f.refs))
@@ -68,46 +70,50 @@ func TestAFullSocketStopsNoRequestAndLosesNoByte(t *testing.T) {
 
 // The disk answers nothing until it has all the reads at once, and the ping behind them has been answered.
 func TestALinkReadsTheDiskInParallelAndStillAnswersPings(t *testing.T) {
-	f := newFarm(t)
-	var reads atomic.Int32
-	allReading, ponged, pieces := make(chan struct{}), make(chan struct{}), make(chan struct{}, sendqueue.MaxParked)
-	f.origin(func(name piece.Name) ([]byte, error) {
-		if reads.Add(1) == sendqueue.MaxParked {
-			close(allReading)
+	bubble.Test(t, func(t *testing.T) {
+		f := newFarm(t)
+		var reads atomic.Int32
+		allReading, ponged, pieces := make(chan struct{}), make(chan struct{}), make(chan struct{}, sendqueue.MaxParked)
+		f.origin(func(name piece.Name) ([]byte, error) {
+			if reads.Add(1) == sendqueue.MaxParked {
+				close(allReading)
+			}
+			select {
+			case <-ponged:
+			case <-t.Context().Done():
+			}
+			return f.honest(name)
+		})
+		caller := f.call(func(m *wire.Message) {
+			switch m.Kind {
+			case wire.Pong:
+				close(ponged)
+			case wire.Piece:
+				pieces <- struct{}{}
+			default:
+			}
+		})
+		for _, ref := range f.refs[:sendqueue.MaxParked] {
+			caller.Send(&wire.Message{Kind: wire.Ask, Name: ref.Name})
 		}
-		select {
-		case <-ponged:
-		case <-t.Context().Done():
+		f.await("all the reads at once", allReading)
+		caller.Send(&wire.Message{Kind: wire.Ping})
+		for range sendqueue.MaxParked {
+			f.await("a piece", pieces)
 		}
-		return f.honest(name)
 	})
-	caller := f.call(func(m *wire.Message) {
-		switch m.Kind {
-		case wire.Pong:
-			close(ponged)
-		case wire.Piece:
-			pieces <- struct{}{}
-		default:
-		}
-	})
-	for _, ref := range f.refs[:sendqueue.MaxParked] {
-		caller.Send(&wire.Message{Kind: wire.Ask, Name: ref.Name})
-	}
-	f.await("all the reads at once", allReading)
-	caller.Send(&wire.Message{Kind: wire.Ping})
-	for range sendqueue.MaxParked {
-		f.await("a piece", pieces)
-	}
 }
 
 // The first copy of every piece is damaged, and only Read, which hashes, finds the second.
 func TestAComplaintMakesAnOriginCheckWhatItSends(t *testing.T) {
-	f := newFarm(t)
-	origin := f.originOf(pieceserver.Config{Read: f.honest, Log: quiet, TryRead: func(name piece.Name, buf []byte) ([]byte, bool) {
-		return append(buf[:0], f.pieces[name][1:]...), true
-	}})
-	f.readAll(f.hosts(1, 10*time.Second))
-	if wrong := int(origin.Stats().Pieces) - len(f.refs); wrong < 1 || wrong > 5 {
-		t.Errorf("%d wrong pieces were sent; want the first, and few more", wrong)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		f := newFarm(t)
+		origin := f.originOf(pieceserver.Config{Read: f.honest, Log: quiet, TryRead: func(name piece.Name, buf []byte) ([]byte, bool) {
+			return append(buf[:0], f.pieces[name][1:]...), true
+		}})
+		f.readAll(f.hosts(1, 10*time.Second))
+		if wrong := int(origin.Stats().Pieces) - len(f.refs); wrong < 1 || wrong > 5 {
+			t.Errorf("%d wrong pieces were sent; want the first, and few more", wrong)
+		}
+	})
 }

@@ -11,6 +11,7 @@ import (
 )
 
 // The host's socket is full of demand, which needs no ack, before the window lets its prefetch through.
+// It is about the kernel's sockets, so it runs on the real clock.
 func TestAHostThatStopsReadingLeavesTheWindowToOthers(t *testing.T) {
 	const size, demand, prefetch = 32 << 10, 1024, 32 // the prefetch is the whole window
 	f, data := newFarm(t), make([]byte, size)

@@ -5,14 +5,15 @@ import (
 	"crypto/tls"
 	"io/fs"
 	"log/slog"
-	"net"
 	"testing"
 	"time"
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/network"
 	"swarmboot/internal/swarm/link"
 	"swarmboot/internal/swarm/wire"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 )
 
@@ -44,7 +45,7 @@ func linkPastHungPublisher(t *testing.T) hungPublisher {
 	farm := must.Get(keys.Generate())
 	serverTLS := must.Get(farm.Server(keys.Origin))
 	serverTLS.NextProtos = []string{link.Protocol}
-	listener := link.Listen(must.Get(net.Listen("tcp", "127.0.0.1:0")), farm, serverTLS)
+	listener := link.Listen(must.Get(network.Listen("tcp", "127.0.0.1:0")), farm, serverTLS)
 	t.Cleanup(func() { listener.Close(); server.Close() })
 	go func() {
 		if conn, err := listener.Accept(); err == nil {
@@ -80,26 +81,30 @@ func expect(t *testing.T, names chan piece.Name, want piece.Name, what string) {
 }
 
 func TestPiecesThatWaitForAPublisherHoldUpNoOther(t *testing.T) {
-	for _, urgency := range []piece.Urgency{piece.Demand, piece.Bulk} {
-		h := linkPastHungPublisher(t)
-		for i := range byte(200) {
-			h.ask(piece.Name{1, i}, urgency)
+	bubble.Test(t, func(t *testing.T) {
+		for _, urgency := range []piece.Urgency{piece.Demand, piece.Bulk} {
+			h := linkPastHungPublisher(t)
+			for i := range byte(200) {
+				h.ask(piece.Name{1, i}, urgency)
+			}
+			h.ask(held, urgency)
+			expect(t, h.arrived, held, "the piece that the origin holds arrives")
 		}
-		h.ask(held, urgency)
-		expect(t, h.arrived, held, "the piece that the origin holds arrives")
-	}
+	})
 }
 
 func TestAWaitingPullCanBePromotedAndCancelled(t *testing.T) {
-	h, last := linkPastHungPublisher(t), piece.Name{2}
-	for i := range byte(200) {
-		h.ask(piece.Name{1, i}, piece.Bulk)
-	}
-	h.ask(last, piece.Bulk)
-	h.ask(held, piece.Bulk)
-	expect(t, h.arrived, held, "the origin has taken every request")
-	h.Send(&wire.Message{Kind: wire.Promote, Name: last, Urgency: piece.Demand})
-	expect(t, h.pulled, last, "the promoted piece passes the prefetch")
-	h.Send(&wire.Message{Kind: wire.Cancel, Name: last})
-	expect(t, h.abandoned, last, "its pull ends")
+	bubble.Test(t, func(t *testing.T) {
+		h, last := linkPastHungPublisher(t), piece.Name{2}
+		for i := range byte(200) {
+			h.ask(piece.Name{1, i}, piece.Bulk)
+		}
+		h.ask(last, piece.Bulk)
+		h.ask(held, piece.Bulk)
+		expect(t, h.arrived, held, "the origin has taken every request")
+		h.Send(&wire.Message{Kind: wire.Promote, Name: last, Urgency: piece.Demand})
+		expect(t, h.pulled, last, "the promoted piece passes the prefetch")
+		h.Send(&wire.Message{Kind: wire.Cancel, Name: last})
+		expect(t, h.abandoned, last, "its pull ends")
+	})
 }

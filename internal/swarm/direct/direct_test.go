@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"net"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -18,8 +17,10 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/origin/pieceserver"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/network"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/swarm/link"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 )
 
@@ -65,7 +66,7 @@ func openWithServers(t *testing.T, timeout time.Duration, origins ...pieceserver
 		origin.Log = log
 		server, serverTLS := pieceserver.New(origin), must.Get(farm.Server(keys.Origin))
 		serverTLS.NextProtos = []string{link.Protocol}
-		listener := link.Listen(must.Get(net.Listen("tcp", "127.0.0.1:0")), farm, serverTLS)
+		listener := link.Listen(must.Get(network.Listen("tcp", "127.0.0.1:0")), farm, serverTLS)
 		t.Cleanup(func() { listener.Close(); server.Close() })
 		go func() {
 			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
@@ -102,32 +103,41 @@ func getAll(t *testing.T, source *Source) error {
 }
 
 func TestOneSoundOriginIsEnough(t *testing.T) {
-	for name, faulty := range map[string]disk{"lying": lying, "empty": empty, "hung": hung(t)} {
+	for name, faulty := range map[string]disk{"lying": lying, "empty": empty, "hung": nil} {
 		t.Run(name, func(t *testing.T) {
-			// The sound origin is of no use until the faulty one has been asked, so that the fault is always met.
-			asked := make(chan struct{})
-			meet := sync.OnceFunc(func() { close(asked) })
-			must.Pass(t, getAll(t, open(t, time.Hour,
-				func(name piece.Name) ([]byte, error) { meet(); return faulty(name) },
-				func(name piece.Name) ([]byte, error) { <-asked; return sound(name) })))
+			bubble.Test(t, func(t *testing.T) {
+				if faulty == nil {
+					faulty = hung(t)
+				}
+				// The sound origin is of no use until the faulty one has been asked, so that the fault is always met.
+				asked := make(chan struct{})
+				meet := sync.OnceFunc(func() { close(asked) })
+				must.Pass(t, getAll(t, open(t, time.Hour,
+					func(name piece.Name) ([]byte, error) { meet(); return faulty(name) },
+					func(name piece.Name) ([]byte, error) { <-asked; return sound(name) })))
+			})
 		})
 	}
 }
 
 func TestAPieceThatNoOriginHasFailsForGood(t *testing.T) {
-	if err := getAll(t, open(t, time.Hour, lying, empty)); !errors.Is(err, ErrNoCopy) || retry.Worthwhile(err) {
-		t.Errorf("got %v", err)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		if err := getAll(t, open(t, time.Hour, lying, empty)); !errors.Is(err, ErrNoCopy) || retry.Worthwhile(err) {
+			t.Errorf("got %v", err)
+		}
+	})
 }
 
 func TestSilenceIsWorthAnotherTry(t *testing.T) {
-	recovered := make(chan struct{})
-	source := open(t, time.Second, func(name piece.Name) ([]byte, error) { <-recovered; return sound(name) })
-	if err := getAll(t, source); !retry.Worthwhile(err) {
-		t.Errorf("got %v", err)
-	}
-	close(recovered)
-	patiently.Until(t, "the same source supplies pieces again", func() bool { return getAll(t, source) == nil })
+	bubble.Test(t, func(t *testing.T) {
+		recovered := make(chan struct{})
+		source := open(t, time.Second, func(name piece.Name) ([]byte, error) { <-recovered; return sound(name) })
+		if err := getAll(t, source); !retry.Worthwhile(err) {
+			t.Errorf("got %v", err)
+		}
+		close(recovered)
+		patiently.Until(t, "the same source supplies pieces again", func() bool { return getAll(t, source) == nil })
+	})
 }
 
 func TestAPauseOfTheReaderIsNotTheOriginsSilence(t *testing.T) {
@@ -146,14 +156,16 @@ func TestAPauseOfTheReaderIsNotTheOriginsSilence(t *testing.T) {
 }
 
 func TestAnOriginThatLackedAPieceIsAskedAgainWhileAnotherIsAway(t *testing.T) {
-	var asked sync.Map
-	late := func(name piece.Name) ([]byte, error) {
-		if _, again := asked.LoadOrStore(name, nil); !again {
-			return empty(name)
+	bubble.Test(t, func(t *testing.T) {
+		var asked sync.Map
+		late := func(name piece.Name) ([]byte, error) {
+			if _, again := asked.LoadOrStore(name, nil); !again {
+				return empty(name)
+			}
+			return sound(name)
 		}
-		return sound(name)
-	}
-	source, servers := openWithServers(t, 20*time.Second, pieceserver.Config{Read: late}, pieceserver.Config{Read: hung(t)})
-	servers[1].Close()
-	must.Pass(t, getAll(t, source))
+		source, servers := openWithServers(t, 20*time.Second, pieceserver.Config{Read: late}, pieceserver.Config{Read: hung(t)})
+		servers[1].Close()
+		must.Pass(t, getAll(t, source))
+	})
 }
