@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Recorded boots as whole jobs under "run" on one warm host. Prints the slowest job of each round, the time of 5,000 flushed writes,
 # also with QEMU dropping the flushes, and that of jobs which do next to nothing.
-# Needs jq and qemu-img.
+# Needs jq, qemu-img and FUSE.
 #   bench/jobs.sh RAW_IMAGE TRACE...
 #   GUESTS  how many jobs run at once (default: "2 8")
 # shellcheck source=bench/lib.sh
@@ -27,15 +27,15 @@ boot() {
 boot ${#traces[@]} >/dev/null
 sync
 job() { "$BIN" run rc --data "$dir/node" -- "$@"; }
-flush() { job qemu-img bench -f raw -t "$1" -w -c 5000 -d 1 --flush-interval 1 '{uri}'; }
+flush() { job qemu-img bench -f raw -t "$1" -w -c 5000 -d 1 --flush-interval 1 "$2"; }
 idle() { for _ in {1..20}; do job true || return; done; }
 
 for _ in $(runs); do
 	for guests in ${GUESTS:-2 8}; do
 		echo "$guests jobs: $(seconds boot "$guests") s"
 	done
-	echo "flushes: $(seconds flush writeback) s"
-	echo "flushes under cache.no-flush: $(seconds flush unsafe) s"
+	echo "flushes: $(seconds flush writeback '{uri}') s"
+	echo "flushes of a file under cache.no-flush: $(seconds flush unsafe '{file}') s"
 	echo "20 idle jobs: $(seconds idle) s"
 	echo "a job that leaves a watchdog: $(seconds job sh -c "sleep 600 & qemu-io -f raw -c 'read 0 4k' \"\$SWARMBOOT_URI\"") s"
 done

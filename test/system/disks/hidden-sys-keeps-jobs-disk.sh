@@ -1,9 +1,8 @@
 #!/usr/bin/env bash
 # N661: L7 (a disk lasts over node restarts). A node is stopped cleanly and comes back with /sys hidden, and the file system is never unmounted.
-# A running job's disk is refused until the node can see /sys again.
-# Cause: the disk is unsynced, and without /sys nothing shows that its file system has not been mounted anew (State.Lost in internal/node/life/state.go).
+# A running job's disk was refused until the node could see /sys again.
+# Cause: the disk was unsynced, and without /sys nothing showed that its file system had not been mounted anew.
 # CONTROL=1 leaves /sys in sight.
-# Open bug.
 . "${LIB:?}/preamble.bash"
 in_python <<'PY'
 lone_origin(); image("a", 8)

@@ -1,8 +1,7 @@
 #!/usr/bin/env bash
-# N100: `run` passes a cancel on to its command. If TERM goes to `run` and all its helpers but not to the command, a busy script that catches it runs on.
+# N100: `run` passes a cancel on to its command. If TERM goes to `run` and all its helpers but not to the command, a busy script that catches it ran on.
 # Cause: that looks like a signal to the whole process group, which the command would have had too.
 # CONTROL=1 sends TERM to `run` alone.
-# Open bug.
 . "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
 "$SB" run rc1 -- sh -c 'trap exit TERM; echo $$ >pid; while :; do sleep .1; done' >job.log 2>&1 & job=$!

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # X121, docs/hosts.md: "If a process is left using the disk, run exits 1." A job with its own PID namespace has a daemon outside,
 # as libvirt would be, start its guest, and exits 0 without waiting. run exits 0, and deletes the disk under the guest.
-# Cause: diskUsers.isJobs (internal/cli/leftovers.go) then counts a client only while a descendant of the job lives.
+# Cause: a client then counted only while a descendant of the job lived.
 # CONTROL=1 leaves out the PID namespace.
 . "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1

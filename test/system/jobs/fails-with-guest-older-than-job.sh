@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
-# X121: a process outside a job, and older than it, becomes the job's guest. The job exits 0 without waiting, and so does run.
-# Cause: only a writer that is no older than the job counts as its guest. CONTROL=1 forks the guest once the job has started.
-# Open bug.
+# X121: a process outside a job, and older than it, becomes the job's guest. The job exits 0 without waiting, and so did run.
+# Cause: only a writer that was no older than the job counted as its guest. CONTROL=1 forks the guest once the job has started.
 . "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
 fork=(); [ "$CONTROL" = 0 ] || fork=(timeout 60 setpriv --pdeathsig KILL)

@@ -1,9 +1,6 @@
 #!/usr/bin/env bash
-# X7, promise 5: the disk of a plain `run` answers flushes without syncing, so a crash of the host's file system loses flushed writes.
-# The job then gets errors, and never old bytes.
-# Cause: such a disk ends with its job, so it is not synced. See journal/unsynced-disks.md.
+# X7, promise 5: the disk of a plain `run` answered flushes without syncing, so a crash of the host's file system lost flushed writes.
 # CONTROL=1 adds --keep-on-failure.
-# Open bug.
 . "${LIB:?}/preamble.bash"
 { mkdir fs && truncate -s 512M device && mkfs.ext4 -q device && mount -o loop device fs && mkdir fs/n1 && ln -s fs/n1 n1; } || broken "the file system"
 farm $A; origin A; pub rc1; node 1
