@@ -143,7 +143,8 @@ Entries name releases by commit or by order:
 | [overlay](overlay.md) | A guest's writes go to a log with a checkpoint, and not to qcow2. | Yes. |
 | [overlay-bounds](overlay-bounds.md) | An overlay's map, descriptors and stalls are bounded, and lost data is noticed. | Yes. [full-host](full-host.md) adds a bound on space. |
 | [flushes](flushes.md) | The device starts on a write that looks like a journal's commit, before its flush arrives. | Yes. |
-| [unsynced-disks](unsynced-disks.md) | A disk that cannot outlive its job is not synced. | Yes. |
+| [unsynced-disks](unsynced-disks.md) | A disk that cannot outlive its job is not synced. | No. [every-disk-is-synced](every-disk-is-synced.md) overturned it. |
+| [every-disk-is-synced](every-disk-is-synced.md) | Every flush reaches the device, and disks that earlier releases left unsynced keep their mark. | Yes. |
 | [full-host](full-host.md) | An overlay grows only while it is at most eight times the free space. | Yes. |
 
 | A design that lost | Why | Entry | Commit |
@@ -162,7 +163,9 @@ Entries name releases by commit or by order:
 | [disk-life](disk-life.md) | One state machine in the node decides every change in a disk's life. | Yes. |
 | [job-processes](job-processes.md) | A supervising process ends everything that a job started. | Yes. |
 | [disk-ledger](disk-ledger.md) | A job's disk is published only on the node's durable word that no request failed. | Yes. |
-| [job-verdicts](job-verdicts.md) | A job that leaves a guest on its disk has failed, a dropped guest is trouble, and placeholders belong to the innermost `run`. | Yes. |
+| [job-verdicts](job-verdicts.md) | A job that leaves a guest on its disk has failed, a dropped guest is trouble, and placeholders belong to the innermost `run`. | In part. [verdict-by-open-disk](verdict-by-open-disk.md) overturned how a guest is recognised. |
+| [verdict-by-open-disk](verdict-by-open-disk.md) | A job is judged by who has its disk open, and fails where that does not decide. A cancel is held back for at most 5 s. | Yes. |
+| [incomplete-disks](incomplete-disks.md) | The node refuses the commit of a disk that may lack a write, unless a typed flag overrules it. | Yes. |
 | [disk-at-a-path](disk-at-a-path.md) | A lasting socket is a link and a fence. A file is FUSE in a process of its own, connected while the file is open. | Yes. |
 | [stamped-saves](stamped-saves.md) | Each run of a libvirt domain gets a random stamp in its XML, by which its save is matched to the disk. | Yes. |
 | [several-disks](several-disks.md) | A VM's disks are slots of one overlay, under one record, so they have one life. | Yes. |

@@ -10,7 +10,6 @@ farm $A; origin A; SIZE=16M pub rc1; BIN=$OLD node 1
 grep -q failed_writes job.log || broken "no write failed"
 stop 1; node 1
 exits 1 run rc1 --vm vm --resume --commit rc2 -- true
-exits 1 commit vm --name rc2; exits 1 commit vm --name rc2
-exits 0 commit vm --name rc2 --allow-incomplete --allow-incomplete
+exits 1 commit vm --name rc2; exits 0 commit vm --name rc2 --allow-incomplete
 exits 0 run rc1 --commit rc3 -- true
 right "only --allow-incomplete publishes the old disk, and a new job commits"
