@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"time"
 
 	"swarmboot/internal/origin/raftlog/member"
 	"swarmboot/internal/platform/statefile"
@@ -28,7 +29,9 @@ func (c *Log) read() (member.Log, error) {
 		c.config.Log.Warn("repairing the log from its second copy", "err", err)
 		log, copied, err = spare, c.spare.copied, nil
 	}
-	if err != nil || copied.IsZero() {
+	if found := c.folder.stamp; errors.Is(err, statefile.ErrDamaged) && found.Copied { // It is no older than its stamp, and may lack revocations.
+		return member.Log{Backup: member.Backup{Taken: time.Unix(0, int64(found.Original)).UTC()}}, err
+	} else if err != nil || copied.IsZero() {
 		return log, err
 	}
 	c.config.Log.Warn("this store is a copy, so it counts as a backup until another member shows that it is up to date", "taken", copied)

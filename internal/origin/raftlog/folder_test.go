@@ -1,8 +1,10 @@
 package raftlog_test
 
 import (
+	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"testing"
 
 	"swarmboot/internal/origin/raftlog"
@@ -37,30 +39,62 @@ func TestALogCountsAsABackupOnlyIfItIsACopy(t *testing.T) {
 				cmd.Dir = top
 				must.Get(cmd.Output())
 			}
-			blank := func() raftlog.Machine { return &words{} }
-			open := func() *raftlog.Log {
-				return must.Get(raftlog.Open(raftlog.Config{FS: vfs.OS, Dir: dir, Machine: &words{}, NewMachine: blank, Found: foundWords}))
-			}
 			shell("mkdir store")
-			if must.Get(vfs.OS.Birth(dir)) == 0 {
-				t.Skip("the file system keeps no times of birth")
-			}
-			log := open()
-			must.Pass(t, log.Rewrite(t.Context()))
+			needBirths(t, dir)
+			log := openLone(dir)
+			saveLater(t, log, dir)
 			shell(c.take)
-			for first := must.Get(vfs.OS.Birth(dir + "/log.json")); must.Get(vfs.OS.Birth(dir+"/log.json")) == first; {
-				must.Pass(t, log.Rewrite(t.Context())) // births are as coarse as the kernel's tick
-			}
+			saveLater(t, log, dir)
 			must.Pass(t, log.Close())
 			shell(c.restore)
 			for range 2 { // The mark outlasts the member's own saves.
 				beside := must.Get(raftlog.RestoredIn(vfs.OS, dir, blank()))
-				log = open()
+				log = openLone(dir)
 				if log.Restored().IsZero() == c.copied || !beside.Equal(log.Restored()) || (log.WhileOriginal().Err() != nil) != c.copied {
 					t.Errorf("the member takes it for a backup of %v, and a program beside it for one of %v", log.Restored(), beside)
 				}
 				must.Pass(t, log.Rewrite(t.Context()), log.Close())
 			}
 		})
+	}
+}
+
+// A copy of a running store can catch its two files at different ages.
+func TestACopyWithADamagedLogCountsAsABackup(t *testing.T) {
+	dir, copied := t.TempDir(), t.TempDir()
+	needBirths(t, dir)
+	log := openLone(dir)
+	saveLater(t, log, dir)
+	must.Pass(t, log.Close(), os.WriteFile(filepath.Join(dir, "log.json"), []byte("rot"), 0o600))
+	must.Pass(t, os.CopyFS(copied, os.DirFS(dir)))
+	for folder, isCopy := range map[string]bool{dir: false, copied: true} {
+		log = openLone(folder)
+		if log.Restored().IsZero() == isCopy {
+			t.Errorf("a copy: %v, and a backup of %v", isCopy, log.Restored())
+		}
+		must.Pass(t, log.Close())
+	}
+}
+
+func blank() raftlog.Machine { return &words{} }
+
+func openLone(dir string) *raftlog.Log {
+	return must.Get(raftlog.Open(raftlog.Config{FS: vfs.OS, Dir: dir, Machine: blank(), NewMachine: blank, Found: foundWords}))
+}
+
+func needBirths(t *testing.T, dir string) {
+	if must.Get(vfs.OS.Birth(dir)) == 0 {
+		t.Skip("the file system keeps no times of birth")
+	}
+}
+
+// saveLater saves the log until its file has a later birth, since births are as coarse as the kernel's tick.
+func saveLater(t *testing.T, log *raftlog.Log, dir string) {
+	save := func() vfs.Birth {
+		must.Pass(t, log.Rewrite(t.Context()))
+		return must.Get(vfs.OS.Birth(filepath.Join(dir, "log.json")))
+	}
+	for first := save(); save() == first; {
+		runtime.Gosched()
 	}
 }

@@ -33,10 +33,11 @@ const (
 
 // Stamp is what a folder's stamps say. Each has a note, which means something only to the folder's owner.
 type Stamp struct {
-	Copied bool      // the folder has a stamp that is not its own
-	Note   string    // of its own stamp; "" if it has none
-	Born   vfs.Birth // as the name of its own stamp has it
-	Notes  []string  // of all the stamps that were found
+	Copied   bool      // the folder has a stamp that is not its own
+	Original vfs.Birth // as the name of such a stamp has it
+	Note     string    // of its own stamp; "" if it has none
+	Born     vfs.Birth // as the name of its own stamp has it
+	Notes    []string  // of all the stamps that were found
 
 	disk   vfs.FS
 	dir    string
@@ -69,7 +70,7 @@ func Find(disk vfs.FS, dir string) (*Stamp, error) {
 		if s.own == "" && !birth.Differs(vfs.Birth(born)) {
 			s.own, s.Note, s.Born = entry.Name(), note, vfs.Birth(born)
 		} else {
-			s.Copied, s.copies = true, append(s.copies, entry.Name())
+			s.Copied, s.Original, s.copies = true, vfs.Birth(born), append(s.copies, entry.Name())
 		}
 	}
 	return s, nil

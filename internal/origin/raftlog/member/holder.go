@@ -112,8 +112,8 @@ func (m *Member) othersCanUnseat(barred uint64) bool {
 	})
 }
 
-// Replace is the operator's word that the process which held the seat at this one's address is off. It lasts for this run, and for
-// that holder. Call it until it returns nil, which it does once the log names this process. The error says what is awaited.
+// Replace is the operator's word that the process which held the seat at this one's address is off. It is kept only in memory, so
+// call it until it returns nil, which it does once the log names this process. The error says what is awaited.
 func (m *Member) Replace() error {
 	if id := m.barredFrom(); id != 0 {
 		m.config.Logger.Warn("taking the vote of another machine, which the operator says is off", "addr", m.state.Seats[id].Addr)
@@ -129,6 +129,13 @@ func (m *Member) Replace() error {
 		return m.NoMajority()
 	}
 	return nil
+}
+
+// spendWord ends the operator's word once it has been used, since the old holder may one day get a seat again.
+func (m *Member) spendWord() {
+	if m.claim.Replaces != (Holder{}) && m.holdsSeat() {
+		m.claim.Replaces = Holder{}
+	}
 }
 
 var errNoVoteYet = errors.New("this member has no vote until it has caught up with the log")

@@ -97,6 +97,7 @@ func (m *Member) Flush() Work {
 	m.considerLogs()
 	for m.seated != nil {
 		m.advanceRequests()
+		m.spendWord()
 		m.lead()
 		if !m.node.HasReady() {
 			m.compact()
