@@ -44,13 +44,22 @@ caught a move and `cp -p`. Keeping its rule as well would have refused sound sav
 They have no stamp, and only a time could tell them apart, so they need an operator's word. I built stamping at the hook `reconnect`, so that a restart of libvirt would stamp the running guests, and took it out before any commit.
 libvirt kills a guest whose `reconnect` fails, which is why the packaged script never runs the program for it (N1502). The changelog has the one command instead.
 
+I tried that word once with the real programs: 7247799c's hook made a managed save, the new one refused it, and restored it once the stamp from the refusal was in its XML.
+
 ## What it deleted
 
 The comparison of times of modification, and the manual's rule that a copy must keep its time. The hook has grown by about 200 lines, of which half are for snapshots.
 
 ## What it costs
 
-Each waiting `virsh` holds one of libvirtd's workers during its domain's start. The hook now depends on the header of libvirt's saved files, and on the folder of its snapshots' records. It was tested with libvirt 9.0 alone.
+Each start runs `virsh` twice, and waits for neither. These are means of ten rounds of start, save and restore of a 64 MiB guest, in three alternating runs on four cores of a very busy machine:
+
+| Build | Start, s | Restore, s |
+|---|---|---|
+| 7247799c | 1.22, 1.28, 1.27 | 1.92, 2.05, 2.03 |
+| ff5ab511 | 1.24, 1.24, 1.30 | 1.98, 1.98, 2.03 |
+
+Each of those 30 saves followed its start at once, and each had its stamp. Each waiting `virsh` holds one of libvirtd's workers during its domain's start. The hook now depends on the header of libvirt's saved files, and on the folder of its snapshots' records. It was tested with libvirt 9.0 alone.
 
 ## Tests
 

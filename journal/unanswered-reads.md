@@ -40,6 +40,15 @@ Without the estimate, `SwarmbootSlowReads` no longer fires for a pause, so the p
 
 ## What it costs
 
+Every read takes the clock once less. One that has to wait takes the same locks as before. These are 400,000 cached reads of 4 KiB from `qemu-img bench`, 16 at a time, in three alternating runs on four cores of a very busy machine:
+
+| Build | Seconds | The node's processor time, s |
+|---|---|---|
+| 7247799c | 4.44, 4.03, 3.33 | 2.05, 1.97, 1.76 |
+| ff5ab511 | 3.42, 3.05, 3.06 | 1.75, 1.53, 1.54 |
+
+They show no slowing, and no more than that. The noise is large, and the second build has other changes too.
+
 An idle disk now shows its node's pause too. The node cannot know that it was idle.
 
 Reads that wait in a socket behind a connection's full allowance are not counted singly, since the node has not taken them. The reads ahead of them are, and waited longer.

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # N1571: I4, I10 (oci:// reads an artifact's disk; only the one disk is published): an OCI artifact of a root disk (rootfs.ext4,
 # disk.tar.gz or disk.zip) and a small cloud-init seed is published as the seed, with exit 0. The name is spent.
-# Cause: openArtifact (internal/image/publish/artifact.go) chooses by isNamedAsDisk alone. It lacks the rules of members.go, by which
+# Cause: openArtifact (internal/image/source/artifact.go) chooses by isNamedAsDisk alone. It lacks the rules of members.go, by which
 # a larger companion, or one that may hold a disk, is a rival. CONTROL=1 leaves the seed out.
 . "${LIB:?}/preamble.bash"
 mkdir tree reg; head -c 3M /dev/urandom >tree/data; truncate -s 32M rootfs.ext4; mkfs.ext4 -q -d tree rootfs.ext4 || exit 2

@@ -2,7 +2,7 @@
 # N1575: I8, I12 (no name without a proof of the bytes): two mirrors behind one round-robin address hold two releases of one size, with
 # different strong ETags, and each reply breaks off after the same number of bytes. With no checksum, both downloads get the same
 # mixture, and publish exits 0 on a disk that neither mirror has. HTTP lets parts be joined only if their validators agree.
-# Cause: download.connect (internal/image/publish/download.go) sends no If-Range, and compares only lengths; readTwice repeats the
+# Cause: download.connect (internal/image/source/remote/download.go) sends no If-Range, and compares only lengths; readTwice repeats the
 # same seams. CONTROL=1 gives both mirrors the same release.
 . "${LIB:?}/preamble.bash"
 head -c 8M /dev/urandom >new.raw; head -c 8M /dev/urandom >old.raw; [ "$CONTROL" = 1 ] && cp new.raw old.raw

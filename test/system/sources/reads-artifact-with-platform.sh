@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # N1622: I10 (oci:// reads OCI artifacts): a sound artifact that states its platform, as `oras push --artifact-platform linux/amd64 disk.qcow2`
 # stores it, is refused with "a layer is truncated, damaged, or not a tar archive". Its config has a container's media type, and its
-# one layer is the plain file, with a title. Cause: manifest.isArtifact (internal/image/publish/artifact.go) judges by the config's
+# one layer is the plain file, with a title. Cause: manifest.isArtifact (internal/image/source/artifact.go) judges by the config's
 # type, and never reads artifactType. CONTROL=1 states no platform.
 . "${LIB:?}/preamble.bash"
 head -c 3M /dev/urandom >disk.raw; qemu-img convert -f raw -O qcow2 disk.raw disk.qcow2 || exit 2

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # N667: I4, I11 (publish reads a block device; a name can never be given to other bytes). A device is published as rc1. Its partition is then mounted, changed and unmounted,
 # and the device is published as rc2. That exits 0 with rc1's digest. All that it takes is an idle process with the device open, as `qemu-nbd --connect` always has.
-# The cause: openFile (internal/image/publish/input.go) reads a device through the page cache. The whole device's pages, which the first publish left there,
+# The cause: openFile (internal/image/source/input.go) reads a device through the page cache. The whole device's pages, which the first publish left there,
 # know nothing of writes to a partition or to the file behind a loop device, and the kernel drops them only at the last close.
 # CONTROL=1 leaves out the idle process.
 . "${LIB:?}/preamble.bash"

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # N1844, promise 6: an OVA's description says that its disk holds only changes to a parent. Unless that is in UTF-8, the changes are published as a disk.
-# Cause: appliance.readDescription (internal/image/publish/appliance.go) ignored the decoder's refusal. CONTROL=1 uses UTF-8.
+# Cause: appliance.readDescription (internal/image/source/appliance.go) ignored the decoder's refusal. CONTROL=1 uses UTF-8.
 . "${LIB:?}/preamble.bash"
 farm "$A"; origin A; pub rc1
 qemu-img convert -f raw -O vmdk -o subformat=streamOptimized rc1.raw vm.vmdk || broken convert

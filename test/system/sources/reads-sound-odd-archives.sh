@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # N1845: `publish` refuses sound archives that 0.5.0 took: one with a link to its own folder, and an OVA whose manifest is padded, in lower case or in UTF-16.
-# Cause: diskSearch.rival knew no folders, and appliance.readManifest only one spelling (internal/image/publish). CONTROL=1 leaves those out.
+# Cause: diskSearch.rival knew no folders, and appliance.readManifest only one spelling (internal/image/source). CONTROL=1 leaves those out.
 . "${LIB:?}/preamble.bash"
 farm "$A"; origin A; pub rc1
 { mkdir v1 && cp rc1.raw v1 && qemu-img convert -f raw -O vmdk rc1.raw vm.vmdk; } || broken files

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # N1623: I4 (the only disk in a tar is read): a sound `tar -S` of a raw disk with some 43,000 holes or more, as a large, trimmed
 # disk has, is refused in a library's words, "archive/tar: sparse map too long", with no advice. tar extracts it well.
-# Cause: readTar (internal/image/publish/archive.go), and containerDisk.nextEntry, use archive/tar, which takes sparse maps of up
+# Cause: readTar (internal/image/source/archive.go), and containerDisk.nextEntry, use archive/tar, which takes sparse maps of up
 # to 1 MiB. CONTROL=1 has 30,000 holes.
 . "${LIB:?}/preamble.bash"
 holes=45000; [ "$CONTROL" = 1 ] && holes=30000

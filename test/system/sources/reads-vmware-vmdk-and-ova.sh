@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # N1612: I4 (publish reads VMDK, OVA and Vagrant boxes): a sound stream-optimized VMDK with its tables and footer at the end, which is how
 # VMware's and VirtualBox's exports write the disk of an OVA or box, is refused as "damaged or truncated". qemu-img reads it well.
-# Cause: describeVMDK and passSparseExtent (internal/image/publish/vmdk.go) wrap every extent in a descriptor of their own, and QEMU
+# Cause: describeVMDK and passSparseExtent (internal/image/source/vmdk.go) wrap every extent in a descriptor of their own, and QEMU
 # then seeks the footer by the descriptor's length, not the extent's. CONTROL=1 uses qemu-img's layout, which has no footer.
 . "${LIB:?}/preamble.bash"
 mkdir tree; head -c 3M /dev/urandom >tree/data; truncate -s 64M disk.raw; mkfs.ext4 -q -d tree disk.raw || exit 2

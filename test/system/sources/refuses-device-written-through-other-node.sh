@@ -2,7 +2,7 @@
 # N664: I11, I12 (publish refuses input that is open in QEMU or changes; "dd is noticed if it writes during the publish"). A block device is published while
 # (a) dd writes to one of its partitions, or (b) QEMU writes to it on the host, and publish has a device node of its own, as `docker run --device` makes.
 # Both exit 0, and bind a disk that never existed: its start from before the writes, and its end from after.
-# The cause: guard (internal/image/publish/writers.go) takes the locks and times of the one device node. A device with no file behind it has no other witness.
+# The cause: guard (internal/image/source/writers.go) takes the locks and times of the one device node. A device with no file behind it has no other witness.
 # A loop device whose file is deleted stands in for a disk or a logical volume.
 # CONTROL=1 writes through the node that is published.
 . "${LIB:?}/preamble.bash"

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # N1574: I11 (encrypted images are refused): a VMDK whose descriptor says that it is encrypted (encryptionKeys, as vSphere writes it) is
 # published with exit 0, so guests get the ciphertext and the name is spent. The only remark is that it has no partition table.
-# Cause: describeVMDK (internal/image/publish/vmdk.go) reads only the extents and the parent. CONTROL=1 has a plain descriptor and disk.
+# Cause: describeVMDK (internal/image/source/vmdk.go) reads only the extents and the parent. CONTROL=1 has a plain descriptor and disk.
 . "${LIB:?}/preamble.bash"
 truncate -s 16M plain.raw; mkfs.ext4 -q plain.raw || exit 2
 printf '# Disk DescriptorFile\nversion=1\nCID=12345678\nparentCID=ffffffff\ncreateType="vmfs"\n' >vm.vmdk

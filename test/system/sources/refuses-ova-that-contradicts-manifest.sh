@@ -2,7 +2,7 @@
 # N1573: I11 (damaged downloads are refused): an OVA of the right length with 1 MiB of zeros in it, as a parallel download that lost a part
 # leaves, is published as another disk with exit 0, although the OVA's own manifest (.mf, before the disk) gives the disk's SHA-256.
 # The OVF specification has a reader verify it, and gzip's and zip's checksums are heeded. Cause: diskSearch.nextDisk
-# (internal/image/publish/members.go) skips the manifest unread, and openArchive hashes no member. CONTROL=1 leaves the OVA whole.
+# (internal/image/source/members.go) skips the manifest unread, and openArchive hashes no member. CONTROL=1 leaves the OVA whole.
 . "${LIB:?}/preamble.bash"
 mkdir tree; head -c 12M /dev/urandom >tree/data; truncate -s 64M disk.raw; mkfs.ext4 -q -d tree disk.raw || exit 2
 qemu-img convert -f raw -O vmdk disk.raw vm-disk1.vmdk || exit 2

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # N1572: I11, I12 (truncated disks are refused; no name without the right bytes): a VHDX of an 8 GiB disk that has lost its last 5 MiB is
 # published with exit 0 and no warning. The lost data, and the backup GPT, read as zeros, and the name is spent for good.
-# Cause: survey (internal/image/publish/convert.go) trusts QEMU to refuse a truncated VHDX, but above 4 GiB QEMU leaves one block
+# Cause: survey (internal/image/source/convert.go) trusts QEMU to refuse a truncated VHDX, but above 4 GiB QEMU leaves one block
 # unchecked. fitsFile sees the cut, and openForeignImage then converts instead of refusing. CONTROL=1 leaves the file whole.
 . "${LIB:?}/preamble.bash"
 truncate -s 8G disk.raw; printf 'label: gpt\n,\n' | sfdisk -q disk.raw || exit 2

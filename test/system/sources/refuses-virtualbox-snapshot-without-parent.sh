@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # N1570: I11, I5 (a differencing image is refused): the VMDK of a VirtualBox snapshot or linked clone is published with exit 0 and no warning,
 # with zeros for all of its parent's data, also under --follow-backing. The name is spent. VirtualBox leaves parentCID at ffffffff,
-# writes no parentFileNameHint, and names the parent only in ddb.uuid.parent. Cause: describeVMDK (internal/image/publish/vmdk.go)
+# writes no parentFileNameHint, and names the parent only in ddb.uuid.parent. Cause: describeVMDK (internal/image/source/vmdk.go)
 # looks only at the first two. CONTROL=1 publishes a whole disk, whose ddb.uuid.parent is all zeros.
 . "${LIB:?}/preamble.bash"
 mkdir tree; head -c 6M /dev/urandom >tree/data; truncate -s 64M disk.raw; echo , | sfdisk -q disk.raw && mkfs.ext4 -q -E offset=1048576 -d tree disk.raw 63M || exit 2

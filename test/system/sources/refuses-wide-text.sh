@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # X178, docs/publishing.md: publish refuses a damaged download, such as a server's error page in place of the disk.
 # A page in UTF-32, and JSON in UTF-16 with no byte order mark, are published as disks, and their names are spent.
-# Cause: identify (internal/image/publish/sniff.go) knows UTF-16 without a mark only as markup, and UTF-32 not at all.
+# Cause: identify (internal/image/source/sniff.go) knows UTF-16 without a mark only as markup, and UTF-32 not at all.
 # CONTROL=1 has them in UTF-8.
 . "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; published=
