@@ -61,7 +61,7 @@ func (c *labTraceCommand) Run(*env) error {
 
 type labServeCommand struct {
 	Image string `arg:""`
-	Dir   string `required:""`
+	Dir   string `required:"" placeholder:"DIR"`
 }
 
 func (c *labServeCommand) Run(e *env) error {

@@ -15,7 +15,7 @@ import (
 )
 
 type labReportCommand struct {
-	Dirs        []string `arg:"" name:"dir" help:"Folders that hold one storm's records, at any depth, or the records themselves."`
+	Dirs        []string `arg:"" name:"dir" placeholder:"DIR" help:"Folders that hold one storm's records, at any depth, or the records themselves."`
 	Faulted     []string `placeholder:"N[-M]" help:"Hosts to report apart, such as 3,40-59."`
 	OriginsLost bool     `help:"At some time no origin was there, so reads may take over 2 s."`
 	Farm        string   `placeholder:"FILE" help:"What \"swarmboot farm --json\" printed after the storm, for the origins' own counts."`

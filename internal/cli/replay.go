@@ -15,7 +15,7 @@ import (
 )
 
 type replayCommand struct {
-	Trace      string        `arg:"" help:"CSV, gzipped or not, with the header think_us,op,offset,length."`
+	Trace      string        `arg:"" placeholder:"FILE" help:"CSV, gzipped or not, with the header think_us,op,offset,length."`
 	URI        string        `arg:"" name:"uri" help:"A fresh disk, as attach prints it: an NBD URI, or the path of a vhost-user socket. The trace's writes overwrite its contents."`
 	Image      string        `required:"" help:"What the disk must hold: a raw file, gen:SIZE[,seed=N][,release=N][,patch=N] or layout:FILE."`
 	Depth      int           `default:"1" help:"Reads in flight."`

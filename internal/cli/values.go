@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"net"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -15,6 +16,7 @@ import (
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/origin/serve"
+	"swarmboot/internal/platform/lazy"
 	"swarmboot/internal/swarm/grid"
 )
 
@@ -48,8 +50,8 @@ func (*globalFlags) Validate(ctx *kong.Context) error {
 
 // checkValues refuses, before anything is done, the values that could never work.
 func checkValues(ctx *kong.Context) error {
-	if strings.HasPrefix(ctx.Command(), "lab ") {
-		return nil
+	if err := checkPaths(ctx); err != nil || strings.HasPrefix(ctx.Command(), "lab ") {
+		return err
 	}
 	for _, value := range ctx.Selected().Values() {
 		check := checks[value.Name]
@@ -64,6 +66,29 @@ func checkValues(ctx *kong.Context) error {
 			if err := check(text); err != nil {
 				return fmt.Errorf("%s: %w", value.ShortSummary(), err)
 			}
+		}
+	}
+	return nil
+}
+
+// pathPlaceholders mark the flags and arguments that name a local folder or file.
+var pathPlaceholders = []string{"DIR", "FILE", "KEYFILE", "PATH"}
+
+// isAddress matches SCHEME://..., HOST:/PATH and HOST:PORT. A time of day in a file's name is none of those.
+var isAddress = lazy.Matcher(`^[^/]*:(/|[0-9]{4,5}$)`)
+
+// checkPaths refuses an address in place of a path. It would make a local folder, while the user believed the data to be elsewhere.
+func checkPaths(ctx *kong.Context) error {
+	for _, value := range ctx.Selected().Values() {
+		if !slices.Contains(pathPlaceholders, value.Tag.PlaceHolder) {
+			continue
+		}
+		paths := config.Texts(value.Target)
+		if value.Target.Kind() == reflect.String { // of any type
+			paths = []string{value.Target.String()}
+		}
+		if slices.ContainsFunc(paths, isAddress) { // The message leaves it out, since it may hold a password.
+			return fmt.Errorf("%s takes a path on this machine, and not an address: if the path really has that name, write ./ before it", value.ShortSummary())
 		}
 	}
 	return nil

@@ -55,3 +55,39 @@ func TestWrongValuesExitWithTheUsageCode(t *testing.T) {
 		}
 	}
 }
+
+// N2607: `--store s3://bucket/store` succeeded, into a local folder called `s3:`.
+func TestAnAddressIsNeverTakenForAPath(t *testing.T) {
+	t.Chdir(t.TempDir())
+	t.Setenv("SWARMBOOT_CONFIG", configFile(t, ""))
+	lines := []string{
+		"publish disk.raw --name rc --store %s", "commit vm --name rc --store %s", "origin --store %s", "witness --store %s", "verify --store %s",
+		"node --origins a:1 --data %s", "node --origins a:1 --cpu-profile %s", "status --data %s", "keygen --out %s", "export rc %s",
+		"backup --out %s", "backup --out copy --store %s", "backup --out copy --reuse %s", "attach rc --vm vm --file %s", "attach rc --vm vm --socket %s",
+		"run rc --standalone --cache-dir %s -- true", "run rc --commit new --store %s -- true", "lab image gen:1MiB --out %s", "lab storm --out %s",
+	}
+	for _, line := range lines {
+		parseWith := func(path string) error {
+			_, _, err := parse(strings.Fields(strings.Replace(line, "%s", path, 1)))
+			return err
+		}
+		for _, address := range []string{"s3://bucket/store", "https://me:secret@example.com/x", "file:///srv/x", "me@nas:/srv/x", "origin1:7400", "[::1]:7400"} {
+			if err := parseWith(address); err == nil || !strings.Contains(err.Error(), "not an address") || strings.Contains(err.Error(), "secret") {
+				t.Errorf("%q with %s gives %v", line, address, err)
+			}
+		}
+		for _, path := range []string{"store", "./s3://bucket", "/srv/s3:/x", "copy-2027-01-10T05:12:30+00:00"} {
+			if err := parseWith(path); err != nil {
+				t.Errorf("%q with %s gives %v", line, path, err)
+			}
+		}
+	}
+	fromFile := Main([]string{"keygen", "--config", configFile(t, "[keygen]\nout = 's3://bucket/key'")})
+	t.Setenv("SWARMBOOT_STORE", "s3://bucket/store")
+	if fromVariable := Main([]string{"verify"}); fromFile != exitUsage || fromVariable != exitUsage {
+		t.Errorf("an address in the config file exits %d, and one in a variable %d", fromFile, fromVariable)
+	}
+	if left, _ := os.ReadDir("."); len(left) > 0 {
+		t.Errorf("the commands made %v", left)
+	}
+}
