@@ -30,15 +30,13 @@ type diskFlags struct {
 	// File serves programs that cannot speak NBD. It is off because it needs FUSE, and is slower than a socket. Set it for
 	// Firecracker, loop devices and the like. See journal/disk-at-a-path.md.
 	File verbatim `env:"-" config:"table" xor:"path" placeholder:"PATH" help:"Give the disk as an ordinary file at this path, and a further disk at PATH.NAME."`
-	// Confirmed keeps a job off an image that was removed or rolled back during an outage of the origins. It is off because no such
-	// job can start in the outage. Turn it on where a withdrawn build is worse than a late job. See journal/origins-away.md.
-	Confirmed bool `help:"Exit 75 unless the origins can confirm that the name has not been removed, and that a tag has not moved. It overrides --stale-ok."`
-	// StaleOK lets a job start from a bare tag while no origin answers. It is off because the tag may have moved, and the job would
-	// then test the wrong build. Turn it on where any recent build will do. See journal/origins-away.md.
-	StaleOK bool          `name:"stale-ok" help:"If no origin can confirm a tag, take the image that this host last knew for it."`
-	Wait    time.Duration `env:"-" config:"table" placeholder:"DURATION" help:"Wait this long for an image that is not bootable yet, such as 10m, and then exit 75."`
-	Resume  bool          `xor:"old" help:"Go on with the VM's disk, although it has been written to or kept."`
-	Fresh   bool          `xor:"old" help:"If the VM has a disk, delete it and make a clean one."`
+	// Confirmed keeps a job off a withdrawn image even if it names a digest or has a disk. It is off because those have the bytes that
+	// they ask for, and could not start in an outage. Turn it on where a withdrawn build is worse than a late job. See journal/confirmed-names.md.
+	Confirmed bool `help:"Have the origins confirm the image even with @DIGEST, --stale-ok or an existing disk, or else exit 75."`
+	staleFlag
+	Wait   time.Duration `env:"-" config:"table" placeholder:"DURATION" help:"Wait this long for an image that is not bootable yet, such as 10m, and then exit 75."`
+	Resume bool          `xor:"old" help:"Go on with the VM's disk, although it has been written to or kept."`
+	Fresh  bool          `xor:"old" help:"If the VM has a disk, delete it and make a clean one."`
 	ttlFlag
 
 	forJob bool // the disk's files end with this process
@@ -174,10 +172,8 @@ func (f *diskFlags) attach(e *env, line *kong.Context, a nodeapi.Attach) (disk n
 		if d.Tag != "" {
 			e.remark("%s stands on %s@%.12s, from the tag %s", qualified(disk.VM, d.Name), d.Image, d.Digest, d.Tag)
 		}
-		if d.Unsure && d.Tag != "" {
-			e.log.Warn("the tag is unconfirmed: no origin could reach the log, so it may have moved; --confirmed refuses such a tag", "tag", d.Tag, "image", d.Image)
-		} else if d.Unsure {
-			e.log.Warn("the name is unconfirmed: no origin could reach the log, so it may have been removed; --confirmed refuses such a name", "image", d.Image)
+		if d.Unsure {
+			warnUnconfirmed(e, d.Image, d.Tag)
 		}
 	}
 	if folder := barrier(disk.Socket, a.Owner); folder != "" {

@@ -25,9 +25,10 @@ import (
 
 type exportCommand struct {
 	Image  string        `arg:"" help:"NAME, NAME@DIGEST, or a tag."`
-	File   string        `arg:"" help:"The file to write. It must not exist."`
+	File   string        `arg:"" placeholder:"FILE" help:"The file to write. It must not exist."`
 	Format export.Format `env:"SWARMBOOT_EXPORT_FORMAT" config:"table" placeholder:"raw|qcow2" help:"How the file holds the disk (default: qcow2 if its name ends in .qcow2, and otherwise sparse raw)."`
-	Farm   farmFlags     `embed:""`
+	staleFlag
+	Farm farmFlags `embed:""`
 
 	ref catalog.Ref
 }
@@ -81,7 +82,7 @@ func (c *exportCommand) Run(e *env) error {
 		return err
 	}
 	defer client.Close()
-	image, err := client.Resolve(e.ctx, c.ref)
+	image, err := c.resolve(e, client, c.ref)
 	if err != nil {
 		return err
 	}
@@ -90,9 +91,6 @@ func (c *exportCommand) Run(e *env) error {
 		return err
 	}
 	defer release()
-	if image.Unsure {
-		e.log.Warn("an origin is silent, and may know that this name has been moved or removed", "image", c.Image)
-	}
 	source, err := direct.Open(direct.Config{Origins: c.Farm.Origins, Keys: ring, Role: role, Log: e.log})
 	if err != nil {
 		return err

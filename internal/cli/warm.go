@@ -25,6 +25,7 @@ import (
 type warmCommand struct {
 	Image string `arg:"" help:"NAME, NAME@DIGEST, or a tag."`
 	dataFlag
+	staleFlag
 	Wait      bool      `help:"Return only when this host holds it, or with --farm when they all do. It exits 75 if no host gets further for 10 minutes."`
 	WholeFarm bool      `name:"farm" help:"Warm every host, and have every rack hold the whole image."`
 	Farm      farmFlags `embed:""`
@@ -34,7 +35,7 @@ func (c *warmCommand) Run(e *env) error {
 	if c.WholeFarm {
 		return c.warmFarm(e)
 	}
-	result, err := c.node().Warm(e.ctx, nodeapi.Warm{Image: c.Image, Wait: c.Wait})
+	result, err := c.node().Warm(e.ctx, nodeapi.Warm{Image: c.Image, Wait: c.Wait, StaleOK: c.StaleOK})
 	if err != nil {
 		return err
 	}
@@ -60,7 +61,7 @@ func (c *warmCommand) warmFarm(e *env) error {
 		return err
 	}
 	defer client.Close()
-	image, err := client.Resolve(e.ctx, ref)
+	image, err := c.resolve(e, client, ref)
 	if err != nil {
 		return err
 	}

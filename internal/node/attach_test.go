@@ -178,11 +178,14 @@ func TestOnlyKnownImagesAttachWithoutAnOrigin(t *testing.T) {
 		f.publish("unseen", "", randomImage(2))
 		h.config.Timeout = time.Second
 		h.restart()
-		f.expect(h.attach("second", "rc"), f.image)
-		if _, err := h.Attach(t.Context(), nodeapi.Attach{VM: "third", Image: "unseen"}); !retry.Worthwhile(err) {
-			t.Errorf("got %v; want an error worth retrying", err)
+		f.expect(h.attachStale("second", "rc"), f.image)
+		f.expect(h.attach("pinned", "rc@"+f.record.Digest.String()), f.image)
+		for _, a := range []nodeapi.Attach{{VM: "third", Image: "unseen", StaleOK: true}, {VM: "third", Image: "rc"}} {
+			if _, err := h.Attach(t.Context(), a); !retry.Worthwhile(err) {
+				t.Errorf("%s gave %v; want an error worth retrying", a.Image, err)
+			}
 		}
-		_, err := h.Attach(t.Context(), nodeapi.Attach{VM: "third", Image: "withdrawn"})
+		_, err := h.Attach(t.Context(), nodeapi.Attach{VM: "third", Image: "withdrawn", StaleOK: true})
 		wantError(t, err, "removed")
 		if result := must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "second"})); !result.Existed || result.HandedIn {
 			t.Errorf("detach gave %+v", result)

@@ -75,7 +75,7 @@ func (d *diskImages) Freed(ctx context.Context, name string, digest piece.Name) 
 }
 
 func (d *diskImages) Await(ctx context.Context, ref catalog.Ref, text string, a nodeapi.Attach, onAbsent func()) error {
-	if d.resolver.recalls(ref, max(usedName, fallbackOf(a))) {
+	if d.resolver.hasUsed(ref.Name) || mayBeStale(ref, a) && d.resolver.recalls(ref) {
 		return nil
 	}
 	limit := a.Wait()

@@ -139,6 +139,11 @@ func (h *host) attach(vm, image string) nodeapi.Disk {
 	return must.Get(h.Attach(h.farm.Context(), nodeapi.Attach{VM: vm, Image: image}))
 }
 
+// attachStale needs no origin, if the host knows the image.
+func (h *host) attachStale(vm, image string) nodeapi.Disk {
+	return must.Get(h.Attach(h.farm.Context(), nodeapi.Attach{VM: vm, Image: image, StaleOK: true}))
+}
+
 func (f *testFarm) write(disk nodeapi.Disk, data []byte, off int64) error {
 	client := must.Get(nbd.Dial(f.Context(), disk.URI))
 	defer client.Close()

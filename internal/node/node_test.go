@@ -197,7 +197,7 @@ func TestWarmWaitsForTheProfiledPieces(t *testing.T) {
 			t.Errorf("got %+v", result)
 		}
 		f.stopOrigin()
-		f.expect(h.attach("vm", "rc"), f.image)
+		f.expect(h.attachStale("vm", "rc"), f.image)
 	})
 }
 
@@ -219,6 +219,6 @@ func TestOnlyAHostThatBootedTheParentWarmsANewImage(t *testing.T) {
 		}
 		must.Do(bystander.node.Close())
 		f.stopOrigin()
-		f.expect(veteran.attach("vm", "rc2"), next)
+		f.expect(veteran.attachStale("vm", "rc2"), next)
 	})
 }

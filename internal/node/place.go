@@ -48,7 +48,7 @@ func (n *Node) preview(p originapi.Preview) {
 
 // latestPlan asks the origins, since the boots that made this host place an image have changed its plan.
 func (n *Node) latestPlan(ctx context.Context, r prefetch.Release) piece.Ref {
-	image, err := n.resolver.resolve(ctx, catalog.Ref{Name: r.Name, Digest: r.Digest.String()})
+	image, err := n.resolver.resolve(ctx, catalog.Ref{Name: r.Name, Digest: r.Digest.String()}, true)
 	if err != nil {
 		return piece.Ref{}
 	}
@@ -58,7 +58,7 @@ func (n *Node) latestPlan(ctx context.Context, r prefetch.Release) piece.Ref {
 
 // removed finds out what followList cannot, since an image whose upload never ended was never in the origins' list.
 func (n *Node) removed(ctx context.Context, r prefetch.Release) bool {
-	image, err := n.resolver.resolve(ctx, catalog.Ref{Name: r.Name, Digest: r.Digest.String()})
+	image, err := n.resolver.resolve(ctx, catalog.Ref{Name: r.Name, Digest: r.Digest.String()}, true)
 	if err == nil {
 		n.origins.Release(image)
 	}

@@ -55,11 +55,11 @@ func TestARemovedNameComesBackNeitherFromMemoryNorFromAnOldDisk(t *testing.T) {
 		}
 		f.stopOrigin()
 		h.restart()
-		_, err := h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc"})
+		_, err := h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", StaleOK: true})
 		wantError(t, err, "removed")
 		f.store = backup
 		f.startOrigin()
-		_, err = h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc"})
+		_, err = h.Attach(t.Context(), nodeapi.Attach{VM: "vm", Image: "rc", StaleOK: true})
 		wantError(t, err, "removed")
 	})
 }
@@ -69,7 +69,7 @@ func TestGCSparesWhatAHostThatIsCutOffCanAttach(t *testing.T) {
 		f := newFarm(t)
 		h := f.remembering()
 		f.stopOrigin()
-		disk := h.attach("vm", "rc")
+		disk := h.attachStale("vm", "rc")
 		must.Do(h.node.Close())
 
 		f.startOrigin()

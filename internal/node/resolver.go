@@ -51,64 +51,44 @@ type knownImage struct {
 	Warmed bool               `json:"warmed,omitempty"` // a warming has fetched its hot set
 }
 
-// A fallback says what may stand in for an origin's answer. Each includes those before it.
-type fallback int
-
-const (
-	noFallback fallback = iota
-	usedName            // a name that this host has looked up before
-	heardOf             // any name that it has heard of, and a tag that it last knew at the digest which is asked for
-	staleTag            // a tag as it was last known
-)
-
-func fallbackOf(a nodeapi.Attach) fallback {
-	switch {
-	case a.Confirmed:
-		return noFallback
-	case a.StaleOK:
-		return staleTag
-	default:
-		return heardOf
-	}
-}
-
-// resolve asks the origins. A name is bound for good, so while they are away an earlier answer will do.
+// resolve finds an image. Only if the answer may be stale does it do without the log, and then even without the origins.
 // The origins spare the image from gc until the caller passes it to the client's Release.
-func (r *resolver) resolve(ctx context.Context, ref catalog.Ref) (originclient.Image, error) {
-	return r.ask(ctx, ref, r.origins.Resolve, usedName)
-}
-
-// resolveAfresh is resolve for a caller that needs the latest plan, which only an origin has.
-func (r *resolver) resolveAfresh(ctx context.Context, ref catalog.Ref) (originclient.Image, error) {
-	return r.ask(ctx, ref, r.origins.Resolve, noFallback)
-}
-
-// resolveToAttach is resolve with the fallback that an attach allows. A name that must be confirmed waits as a tag does, and so outlasts an election.
-func (r *resolver) resolveToAttach(ctx context.Context, ref catalog.Ref, a nodeapi.Attach) (originclient.Image, error) {
-	lookUp := r.origins.Resolve
-	if a.Confirmed {
-		lookUp = r.confirm
+func (r *resolver) resolve(ctx context.Context, ref catalog.Ref, mayBeStale bool) (originclient.Image, error) {
+	if mayBeStale {
+		return r.ask(ctx, ref, r.origins.ResolveStale, true)
 	}
-	image, err := r.ask(ctx, ref, lookUp, fallbackOf(a))
-	if last := r.identity.Pointer(ref.Name).Image; retry.Worthwhile(err) && !a.Confirmed && last.Name != "" {
+	return r.ask(ctx, ref, r.origins.Resolve, false)
+}
+
+// resolveAfresh is resolve for a pinned image whose latest plan is needed, which only an origin has.
+func (r *resolver) resolveAfresh(ctx context.Context, ref catalog.Ref) (originclient.Image, error) {
+	return r.ask(ctx, ref, r.origins.ResolveStale, false)
+}
+
+// mayBeStale reports whether an attach may do without the log's word for an image.
+func mayBeStale(ref catalog.Ref, a nodeapi.Attach) bool {
+	return !a.Confirmed && originclient.MayBeStale(ref, a.StaleOK)
+}
+
+// resolveToAttach is resolve whose failure tells the user of what the host could boot without the origins.
+func (r *resolver) resolveToAttach(ctx context.Context, ref catalog.Ref, a nodeapi.Attach) (originclient.Image, error) {
+	image, err := r.resolve(ctx, ref, mayBeStale(ref, a))
+	last, unknown := r.identity.LastKnown(ref.Name)
+	switch {
+	case !retry.Worthwhile(err) || a.Confirmed || unknown != nil:
+	case last.Name != ref.Name:
 		err = fmt.Errorf("%w. This host last knew the tag at %s@%.*s, which the bare tag gives with --stale-ok", err, last.Name, catalog.ShortDigest, last.Digest)
+	case !mayBeStale(ref, a):
+		err = fmt.Errorf("%w. To boot it although it may have been removed, ask for %s@%.*s, or add --stale-ok", err, last.Name, catalog.ShortDigest, last.Digest)
 	}
 	return image, err
-}
-
-func (r *resolver) confirm(ctx context.Context, ref catalog.Ref) (originclient.Image, error) {
-	image, err := r.origins.Resolve(ctx, ref)
-	if err != nil || !image.Unsure {
-		return image, err
-	}
-	r.origins.Release(image)
-	return originclient.Image{}, retry.Later(fmt.Errorf("no origin can confirm that image %s has not been removed", image.Name))
 }
 
 // A lookup asks the origins once.
 type lookup func(context.Context, catalog.Ref) (originclient.Image, error)
 
-func (r *resolver) ask(ctx context.Context, ref catalog.Ref, lookUp lookup, allowed fallback) (originclient.Image, error) {
+// ask repeats a lookup for a while. With mayRecall, the host's memory then answers if no origin has.
+func (r *resolver) ask(ctx context.Context, ref catalog.Ref, lookUp lookup, mayRecall bool) (originclient.Image, error) {
 	if err := r.identity.ReadyToAttach(); err != nil {
 		return originclient.Image{}, retry.Later(err)
 	}
@@ -118,13 +98,12 @@ func (r *resolver) ask(ctx context.Context, ref catalog.Ref, lookUp lookup, allo
 	}
 	wasKnown := last.Name == ref.Name
 	// A known image needs only one brief try, if the host has its plan or no origin is there to give one.
-	hasty := func() bool {
-		return r.recalls(ref, min(allowed, usedName)) || r.origins.Away() && r.recalls(ref, allowed)
-	}
+	recalls := func() bool { return mayRecall && r.recalls(ref) }
+	hasty := func() bool { return recalls() && (r.hasUsed(ref.Name) || r.origins.Away()) }
 	timeout := r.timeout
 	if hasty() {
 		timeout = refreshTime
-	} else if r.recalls(ref, allowed) {
+	} else if recalls() {
 		timeout = min(timeout, answerTime)
 	}
 	image, err := keepAsking(ctx, ref, lookUp, timeout, hasty)
@@ -137,7 +116,7 @@ func (r *resolver) ask(ctx context.Context, ref catalog.Ref, lookUp lookup, allo
 	case wasKnown && errors.Is(err, originapi.ErrNotFound):
 		r.identity.Unknow(ref.Name)
 	case !retry.Worthwhile(err):
-	case r.recalls(ref, allowed):
+	case recalls():
 		r.log.Warn("no origin answered: using what is known of the image", "image", ref.Name, "err", err)
 		image, err = r.origins.Recall(ref)
 		image.Plan = r.plan(image.Digest)
@@ -167,23 +146,22 @@ func keepAsking(ctx context.Context, ref catalog.Ref, lookUp lookup, timeout tim
 	return image, err
 }
 
-// recalls reports whether the host's memory may answer for the origins.
-func (r *resolver) recalls(ref catalog.Ref, allowed fallback) bool {
-	if _, err := r.identity.Recall(ref.Name); err == nil {
-		return allowed >= usedName
-	}
+// hasUsed reports whether the origins have given this host a name, which has not been removed since as far as it knows.
+func (r *resolver) hasUsed(name string) bool {
+	_, err := r.identity.Recall(name)
+	return err == nil
+}
+
+// recalls reports whether the host's memory has an answer.
+func (r *resolver) recalls(ref catalog.Ref) bool {
 	record, err := r.identity.LastKnown(ref.Name)
 	switch {
-	case err != nil || allowed < heardOf:
-		return false
-	case r.origins.MetOtherFarm(): // A rebuilt farm may have given the word to other bytes.
-		return false
-	case record.Name == ref.Name:
+	case r.hasUsed(ref.Name):
 		return true
-	case ref.Digest == "":
-		return allowed >= staleTag
-	default: // If the digests differ, the host cannot tell which is the newer.
-		return ref.Allows(record.Digest)
+	case err != nil || r.origins.MetOtherFarm(): // A rebuilt farm may have given the word to other bytes.
+		return false
+	default: // If a tag's digests differ, the host cannot tell which is the newer.
+		return record.Name == ref.Name || ref.Allows(record.Digest)
 	}
 }
 

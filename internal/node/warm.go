@@ -52,10 +52,7 @@ func (n *Node) Warm(ctx context.Context, w nodeapi.Warm) (out nodeapi.Warmed, er
 		return out, err
 	}
 	defer end()
-	image, err := n.resolver.resolveAfresh(ctx, ref)
-	if retry.Worthwhile(err) && n.resolver.recalls(ref, usedName) { // other hosts may hold what the last plan lists
-		image, err = n.resolver.resolve(ctx, ref)
-	}
+	image, err := n.resolveToWarm(ctx, ref, w.StaleOK)
 	if err != nil {
 		return out, err
 	}
@@ -70,6 +67,18 @@ func (n *Node) Warm(ctx context.Context, w nodeapi.Warm) (out nodeapi.Warmed, er
 		return out, n.keepHot(ctx, image.Digest, hot)
 	}
 	return out, n.warmer.start(pinned(image.Record), boot.Eager, true)
+}
+
+// resolveToWarm goes by the host's memory only after the origins have had all their time, since a warming wants their latest plan.
+func (n *Node) resolveToWarm(ctx context.Context, ref catalog.Ref, staleOK bool) (originclient.Image, error) {
+	if !originclient.MayBeStale(ref, staleOK) {
+		return n.resolver.resolve(ctx, ref, false)
+	}
+	image, err := n.resolver.resolveAfresh(ctx, ref)
+	if retry.Worthwhile(err) && n.resolver.hasUsed(ref.Name) { // other hosts may hold what the last plan lists
+		return n.resolver.resolve(ctx, ref, true)
+	}
+	return image, err
 }
 
 // placeAsTold places a warmed image whatever its use, also after a restart. ordered is when the farm's order came, or zero.

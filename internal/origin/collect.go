@@ -101,7 +101,7 @@ func (o *Origin) list(r *http.Request, query originapi.ListQuery) (catalog.Inven
 // checkList says why the catalogue may be out of date or, for a check, why this origin's disk may lack some of it.
 func (o *Origin) checkList(ctx context.Context, query originapi.ListQuery) error {
 	shown := o.farm.shown.Load()
-	reading, cancel := context.WithTimeout(ctx, tagTimeout)
+	reading, cancel := context.WithTimeout(ctx, electionTimeout)
 	defer cancel()
 	_ = o.shelf.TakeStrays(reading) // the timer logs any failure
 	err := o.farm.Read(reading, func(entry []byte) bool { return catalog.IDOf(entry) != "" })

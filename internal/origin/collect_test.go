@@ -86,7 +86,7 @@ func TestASilentHostKeepsItsImagesUntilForgotten(t *testing.T) {
 		h := r.joined(0, r.origins[0])
 		r.awaitRow(h)
 		r.origins[1].stop()
-		_, err := h.Resolve(ctx, catalog.Ref{Name: "rc"})
+		_, err := h.ResolveStale(ctx, catalog.Ref{Name: "rc"})
 		must.Pass(t, err)
 		r.origins[0].stop()
 		h.leave()

@@ -43,7 +43,7 @@ func TestEmptyOriginCatchesUp(t *testing.T) {
 		empty.disk, empty.peers = crashfs.New(2), []string{full.addr, empty.addr}
 		empty.start()
 		alone := r.client(keys.Publisher, empty)
-		_, err = alone.Resolve(ctx, catalog.Ref{Name: "live"})
+		_, err = alone.ResolveStale(ctx, catalog.Ref{Name: "live"})
 		wantRetry(t, err)
 		_, _, err = uploadToAll(ctx, alone, "live", randomImage(3, 4096))
 		wantRetry(t, err)
@@ -52,7 +52,7 @@ func TestEmptyOriginCatchesUp(t *testing.T) {
 
 		r.start()
 		eventually(t, "the image resolves", func() bool {
-			image, err := alone.Resolve(ctx, catalog.Ref{Name: "live"})
+			image, err := alone.ResolveStale(ctx, catalog.Ref{Name: "live"})
 			if err != nil {
 				wantRetry(t, err)
 			}
@@ -62,7 +62,7 @@ func TestEmptyOriginCatchesUp(t *testing.T) {
 			boots, _ := empty.library.List(live.Digest)
 			return len(boots) == 1 && empty.has("live") && empty.hasData(removed)
 		})
-		_, err = alone.Resolve(ctx, catalog.Ref{Name: "removed"})
+		_, err = alone.ResolveStale(ctx, catalog.Ref{Name: "removed"})
 		wantError(t, err, originapi.ErrRemoved)
 		r.emptyTrash()
 		r.wantData(removed, true)
@@ -77,7 +77,7 @@ func TestARestartedOriginWaitsForItsPeerEvenWithNoList(t *testing.T) {
 		r.origins[0].stop()
 		r.origins[1].peers = nil
 		r.origins[1].restart()
-		_, err := r.client(keys.Node, r.origins[1]).Resolve(t.Context(), catalog.Ref{Name: "second"})
+		_, err := r.client(keys.Node, r.origins[1]).ResolveStale(t.Context(), catalog.Ref{Name: "second"})
 		wantRetry(t, err)
 		r.start()
 		r.origins[0].publishLocally("second", randomImage(2, 1<<20))
@@ -101,16 +101,16 @@ func TestOldDiskDoesNotBringARemovedNameBack(t *testing.T) {
 		old.stop()
 		old.disk = backup
 		old.start()
-		_, err = h.Resolve(ctx, catalog.Ref{Name: "rc"})
+		_, err = h.ResolveStale(ctx, catalog.Ref{Name: "rc"})
 		wantError(t, err, originapi.ErrRemoved)
-		if image, err := r.joined(1).Resolve(ctx, catalog.Ref{Name: "rc"}); err != nil || !image.Unsure {
+		if image, err := r.joined(1).ResolveStale(ctx, catalog.Ref{Name: "rc"}); err != nil || !image.Unsure {
 			t.Fatalf("a host that cannot know of the removal got %+v (%v)", image, err)
 		}
 
 		current.start()
 		eventually(t, "the tombstone is copied", func() bool { return !old.has("rc") })
 		for _, s := range r.origins {
-			_, err = r.client(keys.Node, s).Resolve(ctx, catalog.Ref{Name: "rc"})
+			_, err = r.client(keys.Node, s).ResolveStale(ctx, catalog.Ref{Name: "rc"})
 			wantError(t, err, originapi.ErrRemoved)
 		}
 	})

@@ -20,10 +20,12 @@
 // wait at the same time share one round of confirming.
 //
 // Origins also announce their newest 64 releases and 64 commits, and the 256 tags that moved last. A host keeps those tags, the newest
-// 256 images that it has heard of and the last 256 that it has used, for when no origin answers. It attaches a name that it has used
+// 256 images that it has heard of and the last 256 that it has used, for when no origin answers. Only an attach with a digest or
+// --stale-ok goes by those, or by an origin that cannot reach the log. It takes a name that the host has used
 // after 0.5 s without an answer. It takes 7 s to notice that an origin hangs, and until then another attach may wait up to 4 s.
 //
 // If one of two origins dies in the middle of a tag's move, the other refuses that tag until the first is back, and names both images.
+// It likewise refuses a name in the middle of its first binding or its removal, and every name in the middle of a gc's retention.
 //
 // # The farm's identity
 //

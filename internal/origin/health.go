@@ -153,7 +153,7 @@ func touchesNothing([]byte) bool { return false }
 // tryRead reads the log as a lookup does. If touches is nil, a majority must confirm.
 func (o *Origin) tryRead(touches func([]byte) bool) error {
 	shown := o.farm.shown.Load()
-	ctx, cancel := context.WithTimeout(o.ctx, tagTimeout)
+	ctx, cancel := context.WithTimeout(o.ctx, electionTimeout)
 	defer cancel()
 	return errors.Join(o.estranged(), cmp.Or(o.farm.Read(ctx, touches), o.checkHistory(shown)))
 }

@@ -50,7 +50,7 @@ func TestAFarmThatHasLostAChangeRefusesTagsAndChanges(t *testing.T) {
 
 				h = r.hostOn(disk, 0)
 				wantWords(t, h.attach(ctx, "latest"), "--lost-history")
-				if image, err := h.Resolve(ctx, catalog.Ref{Name: "good"}); err != nil || !image.Unsure {
+				if image, err := h.ResolveStale(ctx, catalog.Ref{Name: "good"}); err != nil || !image.Unsure {
 					t.Errorf("a name gave %+v (%v)", image, err)
 				}
 				for _, s := range r.members() {
@@ -110,7 +110,7 @@ func TestOneMemberIsEnoughToKeepAChangeThroughAPowerCut(t *testing.T) {
 						s.disk = disks[i]
 					}
 					s.start()
-					if image, err := h.Resolve(t.Context(), catalog.Ref{Name: "latest"}); err == nil && image.Name != "good" {
+					if image, err := h.ResolveStale(t.Context(), catalog.Ref{Name: "latest"}); err == nil && image.Name != "good" {
 						t.Fatalf("with %d members started, the tag gave %s", i+1, image.Name)
 					}
 				}
@@ -138,7 +138,7 @@ func TestAFalseReceiptStopsNothing(t *testing.T) {
 	})
 }
 
-func TestAnOriginWithNoMajorityGivesNamesUnconfirmedAndNoTag(t *testing.T) {
+func TestAnOriginWithNoMajorityGivesOnlyNamesThatMayBeStale(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		r, ctx := newFarm(t, 2, 1), t.Context()
 		r.publishTagged("rc", tinyImage, "latest")
@@ -147,15 +147,17 @@ func TestAnOriginWithNoMajorityGivesNamesUnconfirmedAndNoTag(t *testing.T) {
 		alone := r.origins[0]
 		alone.start()
 		h := r.joined(0)
-		image, err := h.Resolve(ctx, catalog.Ref{Name: "rc"})
+		image, err := h.ResolveStale(ctx, catalog.Ref{Name: "rc"})
 		if must.Pass(t, err); !image.Unsure {
 			t.Error("the name is given as confirmed")
 		}
 		must.Get(alone.replica.Read(image.Digest))
 		for _, word := range []string{"latest", "unheard-of"} {
-			_, err := r.client(keys.Node, alone).Resolve(ctx, catalog.Ref{Name: word})
+			_, err := r.client(keys.Node, alone).ResolveStale(ctx, catalog.Ref{Name: word})
 			wantRetry(t, err)
 		}
+		_, err = r.client(keys.Node, alone).Resolve(ctx, catalog.Ref{Name: "rc"})
+		wantRetry(t, err)
 		if all, _ := r.client(keys.Publisher).List(ctx); len(all.Images) != 1 || all.Doubt == "" {
 			t.Errorf("it lists %+v, with the doubt %q", all.Images, all.Doubt)
 		}
@@ -173,7 +175,7 @@ func TestAnOriginThatCannotConfirmALookupPassesItOn(t *testing.T) {
 		deaf.gate.pause() // it can call the others, but never finds its own address
 		deaf.start()
 		eventually(t, "another member confirms the tag", func() bool {
-			answer, err := deaf.lookUpAnyhow(t.Context(), originapi.Confirmation{Name: "latest"})
+			answer, err := deaf.lookUpWord(t.Context(), originapi.Confirmation{Name: "latest"}, true)
 			if err == nil && (answer.Record.Name != "good" || answer.Unconfirmed) {
 				t.Fatalf("it gave %+v", answer)
 			}
@@ -200,7 +202,7 @@ func TestANameBootsAfterAPowerCutThatFollowedItsPublishAtOnce(t *testing.T) {
 				r.awaitCopies("rc")
 				r.stop()
 				s.start()
-				if image, err := r.joined(0).Resolve(t.Context(), catalog.Ref{Name: "rc"}); err != nil || image.Record != record || !image.Unsure {
+				if image, err := r.joined(0).ResolveStale(t.Context(), catalog.Ref{Name: "rc"}); err != nil || image.Record != record || !image.Unsure {
 					t.Errorf("got %+v (%v)", image, err)
 				}
 			})

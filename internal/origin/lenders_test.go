@@ -98,7 +98,7 @@ func TestTheSameCommandResumesForAKilledEarlyPublisher(t *testing.T) {
 		r.restore(r.backup())
 		r.expectOnlyBootable()
 		record := must.Get(r.origins[0].catalog.Image("rc2"))
-		if _, err := h.Resolve(t.Context(), catalog.Ref{Name: "rc2"}); !retry.Worthwhile(err) || r.client(keys.Node).Gone(t.Context(), record.Digest) {
+		if _, err := h.ResolveStale(t.Context(), catalog.Ref{Name: "rc2"}); !retry.Worthwhile(err) || r.client(keys.Node).Gone(t.Context(), record.Digest) {
 			t.Errorf("with no publisher, an attach gives %v, or the image counts as freed", err)
 		}
 		must.Pass(t, r.publishEarly(0, func(store.Record, func()) { must.Pass(t, h.attach(t.Context(), "rc2")) }))

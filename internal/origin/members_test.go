@@ -141,7 +141,7 @@ func TestAReturningMemberKeepsToTheNewEpochAndLosesNoImage(t *testing.T) {
 		r.start()
 		r.awaitCopies("once", "twice", catalog.Aside(earlier).Name)
 		for _, s := range r.origins {
-			if image, err := r.client(keys.Node, s).Resolve(ctx, catalog.Ref{Name: "twice"}); err != nil || image.Digest != later.Digest || !s.hasData(earlier) {
+			if image, err := r.client(keys.Node, s).ResolveStale(ctx, catalog.Ref{Name: "twice"}); err != nil || image.Digest != later.Digest || !s.hasData(earlier) {
 				t.Errorf("origin %s gives %+v (%v)", s.addr, image, err)
 			}
 		}
@@ -290,7 +290,7 @@ func TestAChangeThatOnlyForgottenMembersHadReturnsWithThem(t *testing.T) {
 		last.peers = nil
 		last.start()
 		eventually(t, "it refuses the tag after a restart too", func() bool {
-			_, err := last.lookUpConfirmed(t.Context(), originapi.Confirmation{Name: "latest"}, tagTimeout)
+			_, err := last.lookUpConfirmed(t.Context(), originapi.Confirmation{Name: "latest"}, electionTimeout)
 			return errors.Is(err, catalog.ErrHistoryLost)
 		})
 		last.stop()

@@ -43,7 +43,7 @@ func (r *rig) keepNewest() []string {
 
 // gives returns the name of the image that a word stands for.
 func (r *rig) gives(word string) (string, error) {
-	image, err := r.client(keys.Publisher).Resolve(r.t.Context(), catalog.Ref{Name: word})
+	image, err := r.client(keys.Publisher).ResolveStale(r.t.Context(), catalog.Ref{Name: word})
 	return image.Name, err
 }
 

@@ -199,7 +199,7 @@ func TestATagIsAttachedWhileItsPublishEnds(t *testing.T) {
 			return err
 		})
 		attach := func(word string) string {
-			image, err := h.Resolve(t.Context(), catalog.Ref{Name: word})
+			image, err := h.ResolveStale(t.Context(), catalog.Ref{Name: word})
 			must.Pass(t, err)
 			for _, s := range r.origins {
 				must.Get(s.replica.Read(image.Digest))

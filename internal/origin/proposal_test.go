@@ -119,11 +119,11 @@ func TestAProposalThatConflictsIsSetAside(t *testing.T) {
 		emptied.start()
 		eventually(t, "it gives the farm's image, and never its own", func() bool {
 			// A host that knows no farm gets the store's own image, unconfirmed, for as long as the other origin is slow to answer.
-			image, err := newcomer.Resolve(t.Context(), catalog.Ref{Name: "rc"})
+			image, err := newcomer.ResolveStale(t.Context(), catalog.Ref{Name: "rc"})
 			if err == nil && !image.Unsure && image.Digest != want.Digest {
 				t.Fatalf("it confirmed %+v", image)
 			}
-			image, err = member.Resolve(t.Context(), catalog.Ref{Name: "rc"})
+			image, err = member.ResolveStale(t.Context(), catalog.Ref{Name: "rc"})
 			if err == nil && image.Digest != want.Digest {
 				t.Fatalf("it gave %+v", image)
 			}

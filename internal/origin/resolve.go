@@ -20,10 +20,10 @@ import (
 )
 
 const (
-	// tagTimeout outlasts an election.
-	tagTimeout = 2500 * time.Millisecond
-	// nameTimeout is how long a name waits to be confirmed. It can only have been removed, so its boot does not wait for an election.
-	nameTimeout = 300 * time.Millisecond
+	// electionTimeout outlasts an election.
+	electionTimeout = 2500 * time.Millisecond
+	// briefTimeout is the wait for the log where an election would not help, or the caller can do without.
+	briefTimeout = 300 * time.Millisecond
 	// passTimeout is the wait for another member's answer.
 	passTimeout = 150 * time.Millisecond
 )
@@ -46,7 +46,7 @@ func (o *Origin) resolve(r *http.Request, q originapi.Query) (answer originapi.A
 		defer func() { o.catalog.Leave(q.By.ID, answer.Record.Seq) }()
 		question.Receipt = q.By.Receipt
 	}
-	answer, err = o.lookUpAnyhow(r.Context(), question)
+	answer, err = o.lookUpWord(r.Context(), question, q.StaleOK)
 	if errors.Is(err, store.ErrNotFound) && o.catalog.Farm() != "" && len(o.farm.Status().Seats) > 1 {
 		err = fmt.Errorf("image %s: %w", q.Name, originapi.ErrNowhere)
 	}
@@ -68,9 +68,9 @@ func (o *Origin) offers(record store.Record) bool {
 	return o.uploads.Readied(record.Digest) || o.catalog.HoldsDigest(record.Name, record.Digest)
 }
 
-// lookUpAnyhow answers from the confirmed catalogue, or else by another member's, or else gives a name unconfirmed.
-// It never gives a tag unconfirmed, and never says so that an image does not exist.
-func (o *Origin) lookUpAnyhow(ctx context.Context, q originapi.Confirmation) (originapi.Answer, error) {
+// lookUpWord answers from the confirmed catalogue, or else by another member's. Failing both, and only with staleOK, it gives a name
+// unconfirmed. It never gives a tag unconfirmed, and never says so that an image does not exist.
+func (o *Origin) lookUpWord(ctx context.Context, q originapi.Confirmation, staleOK bool) (originapi.Answer, error) {
 	record, err := o.catalog.LookUp(q.Name)
 	switch {
 	case errors.Is(err, store.ErrRemoved):
@@ -78,15 +78,15 @@ func (o *Origin) lookUpAnyhow(ctx context.Context, q originapi.Confirmation) (or
 			return originapi.Answer{}, err
 		}
 	case errors.Is(err, store.ErrNotFound):
-		if proposal, unlogged := o.shelf.Notice(ctx, q.Name); unlogged {
+		if proposal, unlogged := o.shelf.Notice(ctx, q.Name); unlogged && staleOK {
 			return originapi.Answer{Record: proposal, Unconfirmed: true}, nil
 		}
 	case record.Name != q.Name:
 		o.prepareLoneAnswer(ctx, q.Name)
 	}
-	timeout := nameTimeout
-	if record.Name != q.Name && o.votes() {
-		timeout = tagTimeout
+	timeout := briefTimeout
+	if (!staleOK || record.Name != q.Name) && o.votes() {
+		timeout = electionTimeout
 	}
 	record, doubt := o.lookUpConfirmed(ctx, q, timeout)
 	if !retry.Worthwhile(doubt) {
@@ -99,7 +99,7 @@ func (o *Origin) lookUpAnyhow(ctx context.Context, q originapi.Confirmation) (or
 	}
 	// A store that has yet to join the host's farm only proposes names, which the other members may have given to other bytes.
 	onlyProposals := !o.farm.Status().HasLog && len(o.otherMembers()) > 0 && o.catalog.IsNewTo(q.Receipt.Farm)
-	if record, err := o.lastKnown(q.Name); !onlyProposals && (err == nil || errors.Is(err, store.ErrRemoved) && o.speaksFor(q.Receipt)) {
+	if record, err := o.lastKnown(q.Name); !onlyProposals && (err == nil && staleOK || errors.Is(err, store.ErrRemoved) && o.speaksFor(q.Receipt)) {
 		return originapi.Answer{Record: record, Unconfirmed: true}, err
 	}
 	return originapi.Answer{}, retry.Later(fmt.Errorf("it cannot confirm what %s means%s: %w", q.Name, o.describePendingMove(q.Name), doubt))
@@ -188,7 +188,7 @@ func (o *Origin) passOn(ctx context.Context, q originapi.Confirmation) (originap
 	}
 	var asking sync.WaitGroup
 	defer asking.Wait()
-	timeout := tagTimeout // With no log it could give only a proposal, whose name may mean other bytes in the farm.
+	timeout := electionTimeout // With no log it could give only a proposal, whose name may mean other bytes in the farm.
 	if o.farm.Status().HasLog {
 		q.Mark = o.catalog.Mark()
 	}

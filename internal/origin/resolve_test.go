@@ -51,22 +51,22 @@ func TestResolve(t *testing.T) {
 		h := r.joined(0)
 		for _, digest := range []string{"", record.Digest.String(), record.Digest.String()[:catalog.ShortDigest]} {
 			ref := catalog.Ref{Name: "rc", Digest: digest}
-			if image, err := h.Resolve(t.Context(), ref); err != nil || image.Digest != record.Digest {
+			if image, err := h.ResolveStale(t.Context(), ref); err != nil || image.Digest != record.Digest {
 				t.Fatalf("%s: got %v, %v", ref, image, err)
 			}
 		}
-		if _, err := h.Resolve(t.Context(), catalog.Ref{Name: "rc", Digest: piece.Sum(nil).String()}); err == nil || retry.Worthwhile(err) {
+		if _, err := h.ResolveStale(t.Context(), catalog.Ref{Name: "rc", Digest: piece.Sum(nil).String()}); err == nil || retry.Worthwhile(err) {
 			t.Fatalf("a wrong digest gave %v", err)
 		}
 		eventually(t, "not found is final", func() bool {
-			_, err := h.Resolve(t.Context(), catalog.Ref{Name: "other"})
+			_, err := h.ResolveStale(t.Context(), catalog.Ref{Name: "other"})
 			return errors.Is(err, originapi.ErrNotFound) && !retry.Worthwhile(err)
 		})
 		r.origins[0].stop()
 		r.origins[1].restart()
-		_, err := h.Resolve(t.Context(), catalog.Ref{Name: "other"})
+		_, err := h.ResolveStale(t.Context(), catalog.Ref{Name: "other"})
 		wantRetry(t, err)
-		_, err = h.Resolve(t.Context(), catalog.Ref{Name: "rc"})
+		_, err = h.ResolveStale(t.Context(), catalog.Ref{Name: "rc"})
 		must.Pass(t, err)
 	})
 }
@@ -94,7 +94,7 @@ func TestSilentOriginHoldsUpNeitherResolveNorHandIn(t *testing.T) {
 		must.Pass(t, h.HandIn(t.Context(), record.Digest, "boot", someBoot))
 		r.origins[1].restart()
 		eventually(t, "the plan of the boot handed in", func() bool {
-			image, err := h.Resolve(t.Context(), catalog.Ref{Name: "rc"})
+			image, err := h.ResolveStale(t.Context(), catalog.Ref{Name: "rc"})
 			if err != nil || image.Plan == (piece.Ref{}) {
 				return false
 			}
@@ -117,7 +117,7 @@ func TestSilentOriginDoesNotHideARemoval(t *testing.T) {
 		r.origins[0].gate.pause()
 		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second) // before the silent one's call fails
 		defer cancel()
-		_, err = r.client(keys.Node).Resolve(ctx, catalog.Ref{Name: "rc"})
+		_, err = r.client(keys.Node).ResolveStale(ctx, catalog.Ref{Name: "rc"})
 		wantError(t, err, originapi.ErrRemoved)
 	})
 }
@@ -154,7 +154,7 @@ func TestWrongKeyIsNamed(t *testing.T) {
 			must.Pass(t, err)
 			defer client.Close()
 			for range 20 {
-				_, err = client.Resolve(t.Context(), catalog.Ref{Name: "rc"})
+				_, err = client.ResolveStale(t.Context(), catalog.Ref{Name: "rc"})
 				wantError(t, err, keys.ErrWrongKey)
 			}
 		}

@@ -472,17 +472,17 @@ func (h *host) await(t testing.TB, wantUp, wantDown int) {
 	})
 }
 
-// Resolve tries again, as a node does, since a connection may be to an origin's last run.
-func (h *host) Resolve(ctx context.Context, ref catalog.Ref) (originclient.Image, error) {
-	image, err := h.Client.Resolve(ctx, ref)
+// ResolveStale tries again, as a node does, since a connection may be to an origin's last run.
+func (h *host) ResolveStale(ctx context.Context, ref catalog.Ref) (originclient.Image, error) {
+	image, err := h.Client.ResolveStale(ctx, ref)
 	if errors.Is(err, originclient.ErrSilent) {
-		return h.Client.Resolve(ctx, ref)
+		return h.Client.ResolveStale(ctx, ref)
 	}
 	return image, err
 }
 
 func (h *host) attach(ctx context.Context, name string) error {
-	image, err := h.Resolve(ctx, catalog.Ref{Name: name})
+	image, err := h.ResolveStale(ctx, catalog.Ref{Name: name})
 	if err == nil {
 		h.with(func() { h.vms = append(h.vms, originapi.VM{Name: "vm", Image: name, Digest: image.Digest}) })
 		h.Release(image)

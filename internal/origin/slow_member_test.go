@@ -59,8 +59,8 @@ func TestAStoreWithNoLogWaitsForASlowMembersWordOnAName(t *testing.T) {
 		s.seed("rc", numbered(2))
 		far.gate.pause()
 		s.start()
-		time.AfterFunc(nameTimeout+3*passTimeout, far.gate.resume)
-		answer, err := s.lookUpAnyhow(t.Context(), originapi.Confirmation{Name: "rc"})
+		time.AfterFunc(briefTimeout+3*passTimeout, far.gate.resume)
+		answer, err := s.lookUpWord(t.Context(), originapi.Confirmation{Name: "rc"}, true)
 		if must.Pass(t, err); answer.Record.Digest != record.Digest {
 			t.Errorf("it gave its own store's bytes: %+v", answer)
 		}

@@ -24,7 +24,7 @@ func TestAWitnessTakesNoHostsOrImages(t *testing.T) {
 		witness := r.witnesses[0]
 		r.publishTagged("rc", randomImage(1, 1<<20), "latest")
 		_, _, publish := uploadToAll(ctx, r.client(keys.Publisher, r.members()...), "next", tinyImage)
-		_, resolve := r.client(keys.Node, witness).Resolve(ctx, catalog.Ref{Name: "rc"})
+		_, resolve := r.client(keys.Node, witness).ResolveStale(ctx, catalog.Ref{Name: "rc"})
 		for _, err := range []error{publish, resolve} {
 			wantError(t, err, originapi.ErrRefused)
 			wantWords(t, err, "witness")

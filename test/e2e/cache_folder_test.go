@@ -46,7 +46,7 @@ func TestAHostThatIsWarmedAfterItsCacheWasDeletedHoldsTheImage(t *testing.T) {
 	must.Pass(t, o.All().Stop())
 	o.Hosts[0].Flags = append(o.Hosts[0].Flags, "--read-patience=1s")
 	must.Pass(t, o.Hosts.Start(), o.Hosts.Await(t.Context(), 1))
-	expect(t, dial(t, o.run("attach rc --vm guest")), 0, data)
+	expect(t, dial(t, o.run("attach rc --vm guest --stale-ok")), 0, data)
 }
 
 func TestAHungCacheFolderHoldsUpNoWrite(t *testing.T) {

@@ -194,7 +194,7 @@ func TestANameWithTwoMeaningsKeepsNeither(t *testing.T) {
 	}
 	o.start(o.Origins[:1])
 	o.start(o.Hosts)
-	o.fails("attach rc --vm early --confirmed", 75, "confirm") // the other store may give the name to other bytes, and does
+	o.fails("attach rc --vm early", 75, "confirm") // the other store may give the name to other bytes, and does
 	o.up().eventually("images --check")
 	for _, origin := range o.Origins {
 		must.Pass(t, origin.Only().Pause())

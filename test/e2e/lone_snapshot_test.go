@@ -31,8 +31,8 @@ func TestAHostDoubtsAnOriginOnASnapshotFromItsLoneDays(t *testing.T) {
 
 	f.eventually("export latest alone.raw" + alone)
 	f.eventually("export latest twice.raw" + alone + "," + balance(t, first.Only())) // These are two addresses of one origin.
-	f.eventually(f.attach("rc1"), `"unsure":true`)
-	f.fails(f.attach("latest"), 75, "may be on a snapshot")
+	f.eventually(f.attach("rc1 --stale-ok"), `"unsure":true`)
+	f.refuses(map[string]string{f.attach("latest"): "may be on a snapshot", f.attach("rc1"): "may be on a snapshot"})
 	f.start(second.Only())
 	f.eventually(f.attach("latest"), `"image":"rc2"`)
 }

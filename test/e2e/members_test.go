@@ -43,7 +43,7 @@ func (f releasedFarm) attach(image string) string {
 func (f releasedFarm) tagsAttach() {
 	f.t.Helper()
 	f.eventually(f.attach("latest"), `"image":"rc2"`)
-	f.run(f.attach("rc1 --confirmed"))
+	f.run(f.attach("rc1"))
 }
 
 func (f releasedFarm) changesGoOn() {
@@ -67,10 +67,10 @@ func (f releasedFarm) changesAreRefused() (refusal string) {
 	return refusal
 }
 
-func (f releasedFarm) onlyNamesAttach() {
+func (f releasedFarm) onlyStaleNamesAttach() {
 	f.t.Helper()
-	f.until("a name is unconfirmed", func() bool { return strings.Contains(f.eventually(f.attach("rc1")), `"unsure":true`) })
-	f.refuses(map[string]string{f.attach("latest"): "cannot confirm", f.attach("rc1 --confirmed"): "confirm", "tag rc1 latest": "no majority"})
+	f.until("a name is unconfirmed", func() bool { return strings.Contains(f.eventually(f.attach("rc1 --stale-ok")), `"unsure":true`) })
+	f.refuses(map[string]string{f.attach("latest"): "cannot confirm", f.attach("rc1"): "confirm", "tag rc1 latest": "no majority"})
 }
 
 // refuses runs some commands, each of which must exit 75 with its cause. They run together, since each first tries for a while.
@@ -114,7 +114,7 @@ func TestWhatWorksWhileMembersAreAway(t *testing.T) {
 			f.mentions(f.changesAreRefused(), "swarmboot witness")
 			must.Pass(t, f.Origins[1-down].Only().Kill())
 			f.start(f.Origins[1-down].Only())
-			f.onlyNamesAttach()
+			f.onlyStaleNamesAttach()
 			f.up()
 			f.changesGoOn()
 		})
@@ -142,7 +142,7 @@ func TestWhatWorksWhileMembersAreAway(t *testing.T) {
 	t.Run("two of three fail together", func(t *testing.T) {
 		f := newReleasedFarm(t, 1)
 		must.Pass(t, f.Members()[1:].Kill())
-		f.onlyNamesAttach()
+		f.onlyStaleNamesAttach()
 	})
 	for witnesses, farm := range []string{"a pair", "three"} {
 		t.Run(farm+" restart with one on an old disk, and then on an empty one", func(t *testing.T) {
@@ -164,7 +164,7 @@ func TestWhatWorksWhileMembersAreAway(t *testing.T) {
 			f := newReleasedFarm(t, witnesses)
 			must.Pass(t, f.Members().Kill())
 			f.start(f.Members()[1:])
-			f.onlyNamesAttach()
+			f.onlyStaleNamesAttach()
 			must.Pass(t, f.Origins[:1].Wipe())
 			f.up()
 			f.changesGoOn()
@@ -216,7 +216,7 @@ func TestACopyOfAFarmsFirstStoreGivesNamesWhileTheOtherIsOff(t *testing.T) {
 	must.Pass(t, o.Origins.Kill())
 	restore()
 	o.start(o.Origins[1:])
-	expect(t, dial(t, o.run("attach rc --vm vm")), 0, data)
+	expect(t, dial(t, o.run("attach rc --vm vm --stale-ok")), 0, data)
 }
 
 func TestTheLastOfAPairGoesOnAloneAfterARestart(t *testing.T) {
@@ -268,8 +268,8 @@ func TestLostHistoryStopsTagsUntilItIsAccepted(t *testing.T) {
 
 	const cure = "--lost-history"
 	f.until("farm shows the loss", func() bool { out, _ := f.try("farm"); return strings.Contains(out, cure) })
-	f.refuses(map[string]string{f.attach("latest"): cure, "tag rc2 stable": cure, "gc": cure})
-	f.run(f.attach("rc2"))
+	f.refuses(map[string]string{f.attach("latest"): cure, f.attach("rc2"): cure, "tag rc2 stable": cure, "gc": cure})
+	f.run(f.attach("rc2 --stale-ok"))
 	f.run("forget --lost-history", "check every tag")
 	f.run("tag rc2 latest", "(it was rc1)")
 	f.run(f.attach("latest"), `"image":"rc2"`)
@@ -309,7 +309,7 @@ func TestAConfirmedAttachOutlastsAnElection(t *testing.T) {
 	for _, member := range f.Members() {
 		f.seated(f.Members())
 		must.Pass(t, member.Only().Pause())
-		f.run(f.attach("rc1 --confirmed"))
+		f.run(f.attach("rc1"))
 		must.Pass(t, member.Only().Resume())
 	}
 }

@@ -330,7 +330,7 @@ func TestJobsStartWhileTheOriginsKeyHasExpired(t *testing.T) {
 	o.giveKey("ended.key", o.Origins)
 	o.start(o.Origins)
 	o.comesToSay("status", "ended expired at")
-	o.says("attach rc --vm after", "unconfirmed")
+	o.says("attach rc --vm after --stale-ok", "unconfirmed")
 	o.fails("images", 75, "ended expired at")
 }
 

@@ -75,7 +75,7 @@ func TestAReleaseGoesOutWithAnOriginDown(t *testing.T) {
 	// The origin that missed the release neither answers for the tag nor takes changes until it has caught up.
 	must.Pass(t, errors.Join(left.Kill(), o.Witnesses.Kill()))
 	o.start(away)
-	o.eventually("attach rc1 --vm b")
+	o.eventually("attach rc1 --vm b --stale-ok")
 	o.fails("attach latest --vm c", 75, "cannot confirm")
 	o.fails("publish rc1.raw --name rc2 --min-origins 1", 75, "no majority")
 	o.fails("tag rc1 latest", 75, "no majority")
@@ -121,8 +121,8 @@ func TestOnlyOneSideOfAPartitionBindsAName(t *testing.T) {
 	majority.eventually("publish rc.raw --name rc --tag latest --min-origins 1")
 	o.image("other.raw", smallImage+"2")
 	minority.fails("publish other.raw --name rc --min-origins 1", 75, "no majority")
-	minority.fails("attach latest --vm a", 75, "cannot confirm")
-	minority.says("attach before --vm b", "unconfirmed")
+	minority.refuses(map[string]string{"attach latest --vm a": "cannot confirm", "attach before --vm b": "cannot confirm"})
+	minority.says("attach before --vm b --stale-ok", "unconfirmed")
 	if runJSON[nodeapi.Disk](majority, "attach before --vm b").Unsure {
 		t.Error("a name that a majority confirms came with a warning")
 	}

@@ -41,7 +41,7 @@ func TestWarmingTheFarmLeavesBootsNoNeedOfAnOrigin(t *testing.T) {
 		t.Errorf("got %+v", result)
 	}
 	must.Pass(t, o.Origins.Kill())
-	expect(t, dial(t, o.run("attach rc --vm a")), 0, image)
+	expect(t, dial(t, o.run("attach rc --vm a --stale-ok")), 0, image)
 }
 
 func TestWarmingWaitsForAHostThatLeavesForAMoment(t *testing.T) {

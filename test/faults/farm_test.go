@@ -87,6 +87,7 @@ func (f *farm) start(hosts rig.Group) {
 	ctx, cancel := context.WithTimeout(f.t.Context(), timeout)
 	defer cancel()
 	f.must(f.Origins.Start(), hosts.Start(), f.Origins.AwaitServing(ctx))
+	f.until("the origins have met, so that either can confirm a name alone", func() bool { _, err := f.admin("images"); return err == nil })
 	f.await(hosts, len(hosts))
 }
 
@@ -276,4 +277,10 @@ func (w *wave) finishInTime(hosts rig.Group) {
 func (f *farm) boot(hosts rig.Group, traceOf traces) {
 	f.t.Helper()
 	f.launch(hosts, traceOf).finish(hosts)
+}
+
+// bootStale is boot for a farm whose origins cannot confirm the name.
+func (f *farm) bootStale(hosts rig.Group, traceOf traces) {
+	f.t.Helper()
+	f.launchWith(hosts, traceOf, f.name, "--stale-ok").finish(hosts)
 }

@@ -61,6 +61,7 @@ func TestHostsBootWhatTheyHaveOnlyHeardOfWhileTheOriginsAreAway(t *testing.T) {
 					says   string
 				}{
 					{"latest", 75, "last knew the tag at newer@" + newer[:12]},
+					{"newer", 75, "ask for newer@" + newer[:12]},
 					{"latest@" + older + " --stale-ok", 75, "last knew the tag at newer"},
 					{"latest@" + newer + " --confirmed", 75, "gave no image"},
 					{"latest --stale-ok --confirmed", 75, "gave no image"},
@@ -76,7 +77,7 @@ func TestHostsBootWhatTheyHaveOnlyHeardOfWhileTheOriginsAreAway(t *testing.T) {
 					})
 				}
 			}
-			for i, attach := range [][]string{{"newer"}, {"latest@" + newer, "--wait=1h"}, {"latest", "--stale-ok"}} {
+			for i, attach := range [][]string{{"newer@" + newer}, {"latest@" + newer, "--wait=1h"}, {"latest", "--stale-ok"}} {
 				hosts := rig.Group{f.Hosts[1+i], f.Hosts[4+i]}
 				defer f.launchWith(hosts, sameBoot, attach...).finishAtFirstAttach(hosts)
 			}

@@ -56,7 +56,7 @@ func TestBothOriginsAreGone(t *testing.T) {
 	f.until("the image's name is saved", exists(last.Data, "images.json"))
 	f.must(last.Only().Restart())
 	f.await(last.Only(), len(f.Hosts))
-	f.boot(f.Hosts, scan(held))
+	f.bootStale(f.Hosts, scan(held))
 
 	disk := f.attach(last, "early")
 	for range 2 { // a failed fetch leaves nothing that the next read takes for data

@@ -71,7 +71,7 @@ func TestASiteKeepsToItselfUntilItHasNoOtherSource(t *testing.T) {
 		t.Error("a site that lost its origin did not turn to the other")
 	}
 	f.must(f.Origins[0].Only().Kill())
-	f.boot(west, scan(64*mib))
+	f.bootStale(west, scan(64*mib))
 }
 
 func TestHostsAgreeAfterMovingBetweenSitesAndRacksUnderGuests(t *testing.T) {

@@ -164,7 +164,7 @@ func TestOneOrigin(t *testing.T) {
 			}
 			f.until("it catches up", exists(origin[0].Data, "images", "rc2.json"))
 			f.must(f.Origins[1:].Kill(), f.Hosts.Wipe(), f.Hosts[:1].Start())
-			f.boot(f.Hosts[:1], scan(128*mib))
+			f.bootStale(f.Hosts[:1], scan(128*mib))
 		})
 	}
 }

@@ -74,6 +74,6 @@ func TestAPlacedImageOutlivesTheOrigins(t *testing.T) {
 		f.until("some host holds each piece", func() bool { return slices.ContainsFunc(audits, func(a *audit) bool { return a.holds(key) }) })
 	}
 	f.must(f.Origins.Kill())
-	f.boot(f.Hosts, f.boots(stormScale, 0))
-	f.boot(f.Hosts[:1], scan(128*mib))
+	f.bootStale(f.Hosts, f.boots(stormScale, 0))
+	f.bootStale(f.Hosts[:1], scan(128*mib))
 }

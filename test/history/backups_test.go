@@ -104,7 +104,7 @@ func (b *backup) restore() {
 func (b *backup) takeStock() {
 	host, words := b.hosts[0], []check.Command{{Tag: smallTag}}
 	for name := range b.bound {
-		words = append(words, check.Command{Name: name, Confirmed: true})
+		words = append(words, check.Command{Name: name})
 	}
 	for _, c := range words {
 		closely().Until(b.t, "there is an answer for "+c.Name+c.Tag, func() bool { return host.try(c) != exitRetry })

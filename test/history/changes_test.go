@@ -59,7 +59,7 @@ func (f *farm) keepChanging(ctx context.Context, operator int, pause time.Durati
 		case kind < 13:
 			f.collectAs(check.Command{Prefix: smallPrefix, Signalled: c.Signalled})
 		case kind < 16:
-			f.hosts[random.IntN(len(f.hosts))].try(check.Command{Name: c.Name, Confirmed: kind == 13})
+			f.hosts[random.IntN(len(f.hosts))].try(check.Command{Name: c.Name, StaleOK: kind > 13})
 		default:
 			f.hosts[random.IntN(len(f.hosts))].try(check.Command{Tag: smallTag})
 		}
@@ -144,7 +144,7 @@ func (f *farm) takeStock() {
 	attaches.SetLimit(4)
 	for n := range f.smallNames.Load() + 1 {
 		attaches.Go(func() error {
-			f.hosts[n%2].try(check.Command{Name: fmt.Sprint(smallPrefix, n), Confirmed: true})
+			f.hosts[n%2].try(check.Command{Name: fmt.Sprint(smallPrefix, n)})
 			return nil
 		})
 	}

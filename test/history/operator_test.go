@@ -44,9 +44,13 @@ func (f *farm) toOrigins(flag string, args ...string) []string {
 }
 
 func (m *machine) attach(image *image, vm string, flags ...string) (out result, ok bool) {
-	out, exit := m.farm.command(check.Command{Verb: "attach", Name: image.name, Host: m.Name}, nil, append(flags, image.name, "--vm", vm, "--data", m.Data)...)
+	c := check.Command{Verb: "attach", Name: image.name, Host: m.Name, StaleOK: m.farm.everyOther()}
+	out, exit := m.farm.command(c, nil, append(flags, image.name, "--vm", vm, "--data", m.Data, fmt.Sprint("--stale-ok=", c.StaleOK))...)
 	return out, exit == 0
 }
+
+// everyOther picks the attaches of names that get --stale-ok.
+func (f *farm) everyOther() bool { return f.tries.Add(1)%2 == 0 }
 
 // detach also follows a failed attach, which may have made the disk before its node died.
 func (m *machine) detach(vm string) {
@@ -151,7 +155,7 @@ func (f *farm) keepHouse(ctx context.Context) {
 		case n%10 == 7 && len(removed) > 0:
 			f.publishAs(check.Command{Name: removed[len(removed)-1].name}, removed[len(removed)-1])
 		case len(removed) > 0:
-			f.hosts[random.IntN(len(f.hosts))].try(check.Command{Name: removed[max(0, len(removed)-1-random.IntN(8))].name})
+			f.hosts[random.IntN(len(f.hosts))].try(check.Command{Name: removed[max(0, len(removed)-1-random.IntN(8))].name, StaleOK: f.everyOther()})
 		}
 	}
 }
@@ -176,7 +180,7 @@ func (f *farm) moveTag(name string) (exit int) {
 func (m *machine) try(c check.Command) (exit int) {
 	vm := fmt.Sprint("tried", m.farm.tries.Add(1))
 	c.Verb, c.Host = "attach", m.Name
-	_, exit = m.farm.command(c, nil, c.Name+c.Tag, "--vm", vm, "--data", m.Data, fmt.Sprint("--confirmed=", c.Confirmed))
+	_, exit = m.farm.command(c, nil, c.Name+c.Tag, "--vm", vm, "--data", m.Data, fmt.Sprint("--stale-ok=", c.StaleOK))
 	m.detach(vm)
 	return exit
 }
@@ -195,7 +199,7 @@ func (f *farm) keepAsking(ctx context.Context) {
 			if n%3 > 0 || len(removed) == 0 {
 				host.try(check.Command{Tag: tag})
 			} else {
-				host.try(check.Command{Name: removed[len(removed)-1].name})
+				host.try(check.Command{Name: removed[len(removed)-1].name, StaleOK: f.everyOther()})
 			}
 			return nil
 		})

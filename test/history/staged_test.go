@@ -29,6 +29,7 @@ func TestStagedFaultsOfMembers(t *testing.T) {
 	t.Parallel()
 	s := newSetup(t)
 	const noOrder, failed = "no order of the commands on ", "failed; faults"
+	const stale = "attaches that may be stale, with a member down"
 	killed := restart(rig.Group.Kill)
 	for _, c := range []struct {
 		name      string
@@ -42,14 +43,16 @@ func TestStagedFaultsOfMembers(t *testing.T) {
 		{"late move", 0, delayMove, "moves of tags with an unknown outcome", map[string][]string{"late-move": {noOrder + smallTag}}},
 		{"interrupted binding", 0, interruptBinding, "moves of tags", nil},
 		{"late answers", 0, delayAnswers, "attaches by tag", nil},
-		{"return beside a hung origin", 0, returnBesideHungOrigin, "attaches of names with a member down", nil},
+		{"return beside a hung origin", 0, returnBesideHungOrigin, stale, nil},
 		{"no fault", 0, (*farm).work, "publishes refused", map[string][]string{
 			"deny-change": {noOrder + smallTag, noOrder + "removed"}, "drop-change": {noOrder + smallTag, noOrder + "new"}, "reuse-name": {noOrder + "new"},
 		}},
-		{"only one origin", 1, attachFromLastOrigin, "attaches of names with a member down", map[string][]string{"names-wait": {failed}}},
-		{"only the first origin returns", 1, returnFromBlackout(0), "attaches of names with a member down", nil},
-		{"only the second origin returns", 0, returnFromBlackout(1), "attaches of names with a member down", nil},
-		{"half of a pair", 0, attachTagFromHalf, "confirmed attaches with a member down", nil},
+		{"only one origin", 1, attachFromLastOrigin, stale, map[string][]string{"names-wait": {failed}}},
+		{"only the first origin returns", 1, returnFromBlackout(0), stale, nil},
+		{"only the second origin returns", 0, returnFromBlackout(1), stale, nil},
+		{"a host alone has missed a removal", 1, missRemoval(false), "attaches of removed images", nil},
+		{"an origin alone has missed a removal", 1, missRemoval(true), "attaches of removed images", nil},
+		{"half of a pair", 0, attachFromHalf, "confirmed attaches with a member down", nil},
 		{"first origin dead", 1, workWithout(0, killed), "changes with a member down", map[string][]string{"need-all": {failed}}},
 		{"first origin paused", 1, workWithout(0, pause), "changes with a member down", nil},
 		{"second origin paused", 1, workWithout(1, pause), "changes with a member down", nil},
@@ -97,11 +100,14 @@ func (f *farm) mustChange(c check.Command) {
 	}
 }
 
-// lookAround attaches the tag and every name, all at once.
+// lookAround attaches the tag and every name, all at once. Each name is also tried with --stale-ok.
 func (m *machine) lookAround() {
 	var all sync.WaitGroup
 	for _, c := range []check.Command{{Tag: smallTag}, {Name: "old"}, {Name: "new"}, {Name: "removed"}} {
 		all.Go(func() { m.try(c) })
+		if c.Name != "" {
+			all.Go(func() { m.try(check.Command{Name: c.Name, StaleOK: true}) })
+		}
 	}
 	all.Wait()
 }
@@ -122,13 +128,13 @@ func workWithout(member int, s strike) func(*farm) {
 	return func(f *farm) { f.members()[member].inflict(fault{kind: "outage", strike: holding(s, f.work)}) }
 }
 
-// attachFromLastOrigin has a host attach a name that is new to it, while every member but one origin is dead.
+// attachFromLastOrigin has a host attach a name that is new to it with --stale-ok, while every member but one origin is dead.
 func attachFromLastOrigin(f *farm) {
 	killed := restart(rig.Group.Kill)
 	f.witnesses[0].inflict(fault{kind: "kill", strike: func(witness *machine, _ func()) error {
 		err := witness.end(rig.Group.Kill, false)
 		f.origins[0].inflict(fault{kind: "kill", strike: holding(killed, func() {
-			f.hosts[0].try(check.Command{Name: "old"})
+			f.hosts[0].try(check.Command{Name: "old", StaleOK: true})
 			err = errors.Join(err, witness.launch(check.Life{})) // the origin cannot wake without it
 		})})
 		return errors.Join(err, witness.awaitServing())
@@ -136,7 +142,7 @@ func attachFromLastOrigin(f *farm) {
 }
 
 // returnFromBlackout cuts every member's power as soon as a publish has succeeded, and starts only one origin again.
-// That one cannot wake, and must still give the name to a host that has never heard of it.
+// That one cannot wake, and must still give the name to a host that has never heard of it, under --stale-ok.
 func returnFromBlackout(origin int) func(*farm) {
 	return func(f *farm) {
 		host, m := f.hosts[0], f.origins[origin]
@@ -148,19 +154,45 @@ func returnFromBlackout(origin int) func(*farm) {
 			outage.Machines = append(outage.Machines, other.Name)
 		}
 		must.Pass(f.t, m.end(rig.Group.Kill, true), m.launch(check.Life{}), host.start(check.Life{}))
-		host.try(check.Command{Name: "new"})
+		host.try(check.Command{Name: "new", StaleOK: true})
 		outage.End = f.now()
 		f.record.Faults = append(f.record.Faults, outage)
 	}
 }
 
-// attachTagFromHalf has a host attach a tag while one origin of a pair is dead.
-func attachTagFromHalf(f *farm) {
+// attachFromHalf has a host attach a tag and a name while one origin of a pair is dead.
+func attachFromHalf(f *farm) {
 	must.Pass(f.t, f.awaitReplaceable())
 	time.Sleep(time.Second) // the check excuses a move that has only just been made
 	f.origins[f.random("victim").IntN(2)].inflict(fault{kind: "kill", strike: holding(restart(rig.Group.Kill), func() {
 		f.hosts[0].try(check.Command{Tag: smallTag})
+		f.hosts[0].try(check.Command{Name: "old"})
 	})})
+}
+
+// missRemoval removes a name while the host and one origin are off, and then stops the other members. The host returns, with or without
+// that origin. Nothing that runs knows of the removal, so only an attach with --stale-ok may get the name.
+func missRemoval(withOrigin bool) func(*farm) {
+	return func(f *farm) {
+		host, m := f.hosts[0], f.origins[0]
+		closely().Until(f.t, "the host has used the name", func() bool { return host.try(check.Command{Name: "removed"}) == 0 })
+		outage := check.Fault{Kind: "outage", Span: check.Span{Start: f.now()}}
+		must.Pass(f.t, host.end(rig.Group.Stop, false), m.end(rig.Group.Stop, false))
+		f.mustChange(check.Command{Verb: "rm", Name: "removed"})
+		for _, member := range f.members() {
+			outage.Machines = append(outage.Machines, member.Name)
+		}
+		for _, other := range m.others(f.members()) {
+			must.Pass(f.t, other.end(rig.Group.Stop, false))
+		}
+		if withOrigin {
+			must.Pass(f.t, m.launch(check.Life{}))
+		}
+		must.Pass(f.t, host.start(check.Life{}))
+		host.lookAround()
+		outage.End = f.now()
+		f.record.Faults = append(f.record.Faults, outage)
+	}
 }
 
 // returnAlone has an origin come back from before a publish, a move and a removal, while the other is paused.
@@ -259,7 +291,7 @@ func returnBesideHungOrigin(f *farm) {
 	hung.inflict(fault{kind: "pause", strike: holding(pause, func() { // the other is not on record, so the attach is owed an answer
 		err := host.start(check.Life{})
 		var attach sync.WaitGroup
-		attach.Go(func() { host.try(check.Command{Name: "new"}) })
+		attach.Go(func() { host.try(check.Command{Name: "new", StaleOK: true}) })
 		time.Sleep(time.Second) // for its first call to be refused
 		err = errors.Join(err, late.launch(check.Life{}))
 		if attach.Wait(); err != nil {

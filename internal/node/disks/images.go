@@ -138,6 +138,7 @@ func (t *Table) compareImage(ctx context.Context, vm string, d records.Disk, ref
 	if !a.Confirmed && (a.Resume || byName && ref.Digest != "") {
 		return d.Unsure, nil
 	}
+	a.StaleOK = a.StaleOK || byName // The disk has the name's bytes already, so it need not wait for the log.
 	now, err := t.resolve(ctx, ref, a)
 	switch {
 	case byName && errors.Is(err, originapi.ErrRemoved) && !a.Confirmed: // a disk outlives its image's name

@@ -98,8 +98,8 @@ type Attach struct {
 	Size         int64  `json:"size,omitempty"`          // 0 = the image's
 	OverlayLimit int64  `json:"overlay_limit,omitempty"` // 0 = none
 	Owner        *Owner `json:"owner,omitempty"`         // nil = the caller
-	Confirmed    bool   `json:"confirmed,omitempty"`     // refuse an image that would be Unsure, even with StaleOK
-	StaleOK      bool   `json:"stale_ok,omitempty"`      // while no origin answers, take a tag as it was last known
+	Confirmed    bool   `json:"confirmed,omitempty"`     // refuse an image that would be Unsure, even with StaleOK, a digest or an existing disk
+	StaleOK      bool   `json:"stale_ok,omitempty"`      // if the origins cannot confirm a name or a tag, take it as it was last known
 	// WaitSeconds is how long the attach waits for images that are not bootable yet.
 	WaitSeconds float64 `json:"wait_seconds,omitempty"`
 	// Asked is when the caller began to ask for the disk. It only times the boot, since a node cannot see how long a request lay in its socket.
@@ -233,6 +233,7 @@ type (
 type Warm struct {
 	Image string `json:"image"`
 	Wait  bool   `json:"wait,omitempty"`
+	StaleOK bool   `json:"stale_ok,omitempty"` // as in Attach
 }
 
 // Warmed is the outcome of a Warm.

@@ -187,10 +187,11 @@ func IDOf(entry []byte) string {
 }
 
 // Touching returns a function that reports whether applying an entry could change the answer to a lookup of a word.
-// A tag's image cannot be removed, so only the word itself matters.
+// A tag's image cannot be removed, so only the word itself matters. A live name keeps its digest, so binding it again does not.
 func (c *Catalog) Touching(word string) func(entry []byte) bool {
 	c.mu.RLock()
 	isTag := c.state.Tags[word].Image() != ""
+	_, notLive := c.state.image(word)
 	c.mu.RUnlock()
 	return func(entry []byte) bool {
 		if IDOf(entry) == "" {
@@ -198,7 +199,7 @@ func (c *Catalog) Touching(word string) func(entry []byte) bool {
 		}
 		command := Decode(entry)
 		_, moves := command.Moves(word)
-		return moves || command.Bind != nil && command.Bind.Record.Name == word ||
+		return moves || command.Bind != nil && command.Bind.Record.Name == word && notLive != nil ||
 			command.Remove != nil && slices.Contains(command.Remove.Names, word) || command.Retire != nil && !isTag
 	}
 }

@@ -164,3 +164,16 @@ func TestAFarmBeginsWithItsFirstChangeAndNotWithAProposal(t *testing.T) {
 		t.Errorf("the first change said %q of farm %q", outcome.Begun, f.Farm())
 	}
 }
+
+// The survivor of a pair confirms a word only if no entry that it has yet to see committed touches that word.
+func TestTheSecondStageOfAPublishDoesNotTouchItsName(t *testing.T) {
+	f := newFarm(t)
+	bind, remove := f.begin(binding("rc", "latest")).Encode(), f.begin(removal("rc")).Encode()
+	if !f.Touching("rc")(bind) {
+		t.Error("a name's first binding does not touch it")
+	}
+	f.do(binding("rc"))
+	if f.Touching("rc")(bind) || !f.Touching("latest")(bind) || !f.Touching("rc")(remove) {
+		t.Error("a live name must be touched by its removal and not by a binding, which touches the tag that it moves")
+	}
+}

@@ -47,13 +47,15 @@ type Query struct {
 	Name string `json:"name"` // or a tag
 	// By, if set, is about to start a VM on the image.
 	By *catalog.Caller `json:"by,omitempty"`
+	// StaleOK asks for a name as the origin last knew it, if the log cannot confirm it at once.
+	StaleOK bool `json:"stale_ok,omitempty"`
 }
 
 // Answer is one origin's reply to a Query.
 type Answer struct {
 	Record store.Record `json:"record"`
 	Plan   piece.Ref    `json:"plan"`
-	// Unconfirmed means that the origin could not reach the log, and gives a name as it last knew it.
+	// Unconfirmed means that the origin could not reach the log, and gives a name as it last knew it. 0.6.0 does so without StaleOK.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// AlwaysAlone means that the origin's log has never had another member. It may be a snapshot from before others joined.
 	AlwaysAlone bool   `json:"always_alone,omitempty"`

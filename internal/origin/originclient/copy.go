@@ -29,7 +29,7 @@ func (c *Client) Repair(ctx context.Context, st *store.Store, damage store.Damag
 		all, silent := c.List(ctx)
 		record = all.Kept(damage.Name)
 		if record.Name == "" {
-			if _, err := c.Resolve(ctx, catalog.Ref{Name: damage.Name}); errors.Is(err, originapi.ErrRemoved) && all.Answered > 0 {
+			if _, err := c.ResolveStale(ctx, catalog.Ref{Name: damage.Name}); errors.Is(err, originapi.ErrRemoved) && all.Answered > 0 {
 				return err
 			}
 			return errors.Join(errors.New("the origins have 0 versions of its record"), silent)
@@ -47,7 +47,7 @@ func (c *Client) Released(ctx context.Context, name string, digest piece.Name, s
 	if !all.Releases(digest, saved) {
 		return false
 	}
-	_, err := c.Resolve(ctx, catalog.Ref{Name: name})
+	_, err := c.ResolveStale(ctx, catalog.Ref{Name: name})
 	return errors.Is(err, originapi.ErrRemoved)
 }
 

@@ -26,15 +26,28 @@ const (
 // SpeakFor makes this a host's client. Call it before Follow and Resolve.
 func (c *Client) SpeakFor(host Host) { c.host = host }
 
-// Resolve finds the image that a name or a tag means. It returns ErrNotFound only if every origin says so, or one
-// says ErrNowhere, and ErrRemoved if any does.
+// MayBeStale reports whether a lookup may do without the log's word: the user has said so, or has pinned the bytes.
+// Otherwise a name may have been removed, or be another store's word for other bytes, and a tag may have moved.
+func MayBeStale(ref catalog.Ref, staleOK bool) bool { return staleOK || ref.Digest != "" }
+
+// Resolve finds the image that a name or a tag meant at some moment of the call, as the log has confirmed.
+// It returns ErrNotFound only if every origin says so, or one says ErrNowhere, and ErrRemoved if any does.
 //
 // On a host's client, the image is safe from gc until Release, and after that while a VM stands on it.
 func (c *Client) Resolve(ctx context.Context, ref catalog.Ref) (Image, error) {
+	return c.resolve(ctx, ref, false)
+}
+
+// ResolveStale is Resolve that also takes a name as an origin last knew it, and marks that Unsure. See MayBeStale.
+func (c *Client) ResolveStale(ctx context.Context, ref catalog.Ref) (Image, error) {
+	return c.resolve(ctx, ref, true)
+}
+
+func (c *Client) resolve(ctx context.Context, ref catalog.Ref, staleOK bool) (Image, error) {
 	if err := c.checkKeys(ctx); err != nil {
 		return Image{}, err
 	}
-	query := originapi.Query{Name: ref.Name}
+	query := originapi.Query{Name: ref.Name, StaleOK: staleOK}
 	var before catalog.Pointer
 	if c.host != nil {
 		query.By, before = new(c.host.Statement()), c.host.Pointer(ref.Name)
@@ -48,8 +61,11 @@ func (c *Client) Resolve(ctx context.Context, ref catalog.Ref) (Image, error) {
 	if err != nil {
 		return Image{}, err
 	}
-	c.doubtLoneAnswers(ref.Name, outcomes)
+	c.doubtLoneAnswers(ref.Name, staleOK, outcomes)
 	image, err := choose(ref.Name, outcomes)
+	if image.Unsure && !staleOK { // from an origin of 0.6.0, during an upgrade
+		image, err = Image{}, retry.Later(fmt.Errorf("no origin can confirm what %s means", ref.Name))
+	}
 	if c.host != nil && (image.Tag != "" || errors.Is(err, originapi.ErrNotFound)) {
 		c.host.Confirm(before, image.Record)
 	}
@@ -73,7 +89,7 @@ func (image Image) explainRemoval(err error) error {
 	return err
 }
 
-// Recall is Resolve from the host's memory. The caller decides whether a tag as it was last known will do.
+// Recall is Resolve from the host's memory. The caller decides whether an answer that may be stale will do.
 func (c *Client) Recall(ref catalog.Ref) (image Image, err error) {
 	image.Record, err = c.host.LastKnown(ref.Name)
 	if errors.Is(err, originapi.ErrNotFound) { // Only the origins can say that an image does not exist.

@@ -80,8 +80,8 @@ func (c *checker) owed(cmd Command) (rule string, owed bool) {
 		return "", true
 	case cmd.Verb == "backup":
 		return "backups of a sound farm", whole
-	case cmd.Verb == "attach" && cmd.Tag == "" && !cmd.Confirmed && c.byName[cmd.Name].exists(cmd.Span):
-		rule, owed = "attaches of names with a member down", failed(faults, c.Origins...) < len(c.Origins)
+	case cmd.Verb == "attach" && cmd.StaleOK && c.byName[cmd.Name].exists(cmd.Span):
+		rule, owed = "attaches that may be stale, with a member down", failed(faults, c.Origins...) < len(c.Origins)
 	case cmd.Verb == "attach":
 		rule, owed = "confirmed attaches with a member down", majority || down == 1 && !c.mayBeCutOff(cmd, faults)
 	case cmd.Verb == "tag" && c.byName[cmd.Name] != nil && c.byName[cmd.Name].confirmed > cmd.Start:

@@ -65,7 +65,7 @@ func TestRules(t *testing.T) {
 		return r
 	}
 	attachWhileCut := func(cut Span, unsure bool) Record {
-		r := after(removed, Command{Verb: "attach", Name: "a", Host: "h0", Digest: "d", Unsure: unsure, Span: at(20, 21)})
+		r := after(removed, Command{Verb: "attach", Name: "a", Host: "h0", Digest: "d", StaleOK: true, Unsure: unsure, Span: at(20, 21)})
 		r.Faults = down(cut, "h0")
 		return r
 	}

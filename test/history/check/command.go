@@ -16,7 +16,7 @@ type Command struct {
 	Content    string // publish and commit: equal for equal bytes, and never empty
 	OneOrigin  bool   // publish: it had --min-origins 1
 	Early      bool   // publish: it had --early
-	Confirmed  bool   // attach: it had --confirmed
+	StaleOK    bool   // attach of a name: it had --stale-ok
 	KeepLast   int    // gc
 	Prefix     string // gc
 

@@ -51,7 +51,7 @@ func TestNamesAndTagsAreLinearizable(t *testing.T) {
 	stayed := func(name, content string) Command {
 		return publish(name, content).with(func(c *Command) { c.Tag, c.Stayed, c.Span = "t", true, at(10, 15) })
 	}
-	unsure := func(c *Command) { c.Unsure = true }
+	unsure := func(c *Command) { c.StaleOK, c.Unsure = true, true }
 	for _, c := range []struct {
 		name   string
 		breaks Promise
@@ -96,7 +96,8 @@ func TestNamesAndTagsAreLinearizable(t *testing.T) {
 		{"a killed rm that is undone", FixedNames, inTurn(remove("b").killed(), find("b").failing(1, wasRemoved), find("b"))},
 		{"a refused rm that is made", FixedNames, inTurn(remove("b").failing(1, tagged), find("b").failing(1, wasRemoved))},
 		{"a removed name that comes back unconfirmed", "", inTurn(remove("b"), find("b").with(unsure))},
-		{"the same under --confirmed", FixedNames, inTurn(remove("b"), find("b").with(func(c *Command) { c.Unsure, c.Confirmed = true, true }))},
+		{"the same without --stale-ok", FixedNames, inTurn(remove("b"), find("b").with(func(c *Command) { c.Unsure = true }))},
+		{"a live name given unconfirmed without --stale-ok", FixedNames, inTurn(find("b").with(func(c *Command) { c.Unsure = true }))},
 	} {
 		expect(t, c.name, c.breaks, c.Record)
 	}
@@ -104,7 +105,7 @@ func TestNamesAndTagsAreLinearizable(t *testing.T) {
 
 func TestCommandsAreOwedAnAnswer(t *testing.T) {
 	oneOrigin := func(c *Command) { c.OneOrigin, c.Copies = true, 1 }
-	confirmed := func(c *Command) { c.Confirmed = true }
+	staleOK := func(c *Command) { c.StaleOK = true }
 	for _, c := range []struct {
 		name    string
 		command Command
@@ -112,14 +113,16 @@ func TestCommandsAreOwedAnAnswer(t *testing.T) {
 		pair    bool
 		owed    bool
 	}{
-		{name: "a name, from the last origin", command: find("a"), down: []string{"o0", "w0"}, owed: true},
-		{name: "a name, with no origin", command: find("a"), down: []string{"o0", "o1"}},
+		{name: "a name that may be stale, from the last origin", command: find("a").with(staleOK), down: []string{"o0", "w0"}, owed: true},
+		{name: "a name that may be stale, with no origin", command: find("a").with(staleOK), down: []string{"o0", "o1"}},
 		{name: "a name, on a failed host", command: find("a"), down: []string{"h0"}},
 		{name: "a free name, with an origin down", command: find("z"), down: []string{"o0"}, owed: true},
 		{name: "a killed publisher's name, with an origin down", command: find("cut"), down: []string{"o0"}},
 		{name: "a free name, with the witness down", command: find("z"), down: []string{"w0"}, owed: true},
 		{name: "a name that only one origin has", command: find("scarce"), down: []string{"o0"}},
-		{name: "a confirmed name, from the last origin", command: find("a").with(confirmed), down: []string{"o0", "w0"}},
+		{name: "a name, from the last origin", command: find("a"), down: []string{"o0", "w0"}},
+		{name: "a name, with an origin down", command: find("a"), down: []string{"o0"}, owed: true},
+		{name: "a name, from half of a pair", command: find("a"), down: []string{"o0"}, pair: true, owed: true},
 		{name: "a tag, with an origin down", command: tagIs("a"), down: []string{"o0"}, owed: true},
 		{name: "a tag, from half of a pair", command: tagIs("a"), down: []string{"o0"}, pair: true, owed: true},
 		{name: "a move, with an origin down", command: move("b", "a"), down: []string{"o0"}, owed: true},

@@ -140,7 +140,7 @@ func (c *checker) nameStep(cmd Command) (_ step[meaning], tells bool) {
 	case cmd.says(notFound):
 		c.Judged["names not found"]++
 		return sees(cmd, meaning.free), true
-	case cmd.Exit == exitDone && cmd.Unsure:
+	case cmd.Exit == exitDone && cmd.Unsure && cmd.StaleOK:
 		c.Judged["unconfirmed attaches"]++
 		return sees(cmd, func(m meaning) bool { return !m.free() }), true
 	default:
@@ -168,10 +168,10 @@ func (c *checker) bound(text, digest, by string, at Span) {
 	n.digest = digest
 }
 
-// confirmWait is the least time for which an attach of a name waits to be confirmed.
+// confirmWait is the least time for which an attach with --stale-ok waits to be confirmed.
 const confirmWait = 300 * time.Millisecond
 
-// unconfirmed checks that an attach went without confirmation only if it might, and had waited for one or could get none.
+// unconfirmed checks that an attach went without confirmation only if it had --stale-ok, and had waited for one or could get none.
 // Even then it must refuse a name whose removal its host has had time to hear of.
 func (c *checker) unconfirmed(attach Command) {
 	n := c.byName[attach.Name]
@@ -181,8 +181,8 @@ func (c *checker) unconfirmed(attach Command) {
 	}
 	switch faults := c.faultsNear(attach.Span); {
 	case !attach.Unsure:
-	case attach.Confirmed:
-		c.violate(FixedNames, "%v ignored --confirmed", attach)
+	case !attach.StaleOK:
+		c.violate(FixedNames, "%v gave a name unconfirmed", attach)
 	case attach.took() < confirmWait && len(faults) == 0:
 		c.violate(FixedNames, "%v did not wait to be confirmed", attach)
 	case removed && c.inTouch(attach.Host, Span{n.removed, attach.Start}):

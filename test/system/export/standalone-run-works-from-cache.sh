@@ -5,7 +5,7 @@
 # Open bug.
 . "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1
-job=(run rc1 --standalone --cache-dir c -- qemu-img compare -f raw -F raw rc1.raw '{uri}')
+job=(run rc1 --stale-ok --standalone --cache-dir c -- qemu-img compare -f raw -F raw rc1.raw '{uri}')
 "$SB" "${job[@]}" >job.log 2>&1 || broken "the first run"
 [ "$CONTROL" = 1 ] || stop A
 exits 0 "${job[@]}"

@@ -9,9 +9,9 @@ await 30 "$SB" rm gone && await 30 test -e sA/removed/gone || broken rm
 stop A B; [ "$CONTROL" = 0 ] || stop V
 rm sA/log.json; witnessed $A $B; origin A; await 30 test -e sA/log.json || broken "taking the witness's log"
 refuses() {
-  await 30 "$SB" export kept "kept$1.out" --origins $A || wrong "a live name is refused"
-  await 30 "$SB" attach kept --vm "kept$1" --data "n$1" || wrong "a live name does not attach"
-  timeout 2 "$SB" attach gone --vm gone --data "n$1" >said 2>&1 && wrong "the removed name attaches: $(cat said)"
+  await 30 "$SB" export kept --stale-ok "kept$1.out" --origins $A || wrong "a live name is refused"
+  await 30 "$SB" attach kept --stale-ok --vm "kept$1" --data "n$1" || wrong "a live name does not attach"
+  timeout 2 "$SB" attach gone --stale-ok --vm gone --data "n$1" >said 2>&1 && wrong "the removed name attaches: $(cat said)"
   [ -e sA/removed/gone ] || wrong "the tombstone is lost"
 }
 node 1; refuses 1

@@ -7,7 +7,7 @@ farm $A $B; origin A; origin B; pub rc1; pub rc0; node 1; exits 0 run rc0 -- tru
 exits 75 publish other.raw --name rc1 --store sB
 exits 0 publish other.raw --name rc1 --store sB --origins none
 origin B
-"$SB" attach rc1 --vm alone >/dev/null 2>&1 && wrong "an origin with no log answered a host of the farm"
+"$SB" attach rc1 --stale-ok --vm alone >/dev/null 2>&1 && wrong "an origin with no log answered a host of the farm"
 origin A; await 30 sh -c '"$0" images | grep rc1.conflict-' "$SB" && await 30 "$SB" images --check || wrong "the origins do not come into step"
 for origin in $A $B; do stop 1; rm -r n1; node 1 --origins $origin
   same rc1.raw "$("$SB" attach rc1 --vm v)" || wrong "$origin does not give the first bytes as rc1"

@@ -2,7 +2,7 @@
 # N1547: O10, I1: a rebuild frees all names, the new farm refuses an origin on a backup of the old one, and a published image is never said not to exist.
 # One origin is restored from a backup from before the rebuild, when rc1 had been removed. The other origin and the witness confirm that rc1 is live,
 # but `export rc1` and `run --standalone rc1` exit 1 with "image rc1 was removed".
-# Cause: lookUpAnyhow (origin/resolve.go) gives ErrRemoved unconfirmed, although the member knows that its peers are of another farm, and gather and
+# Cause: lookUpWord (origin/resolve.go) gives ErrRemoved unconfirmed, although the member knows that its peers are of another farm, and gather and
 # choose (originapi) take that as final, whatever farm it is from. Only hosts' lookups check the farm. CONTROL=1 restores onto an empty folder.
 . "${LIB:?}/preamble.bash"
 SIZE=1M

@@ -7,6 +7,6 @@ farm $A; origin A; SIZE=48M pub base
 for i in 1 2 3 4 5 6; do node $i --rack "r$((CONTROL ? 0 : (i + 1) / 2))" --cache-size 60MiB --no-keep-awake; done
 listed() { [ "$("$SB" hosts | grep -c 127.0.0.1:74)" = 6 ]; }; await 20 listed || broken hosts
 "$SB" warm base --farm --wait >warm.log 2>&1 || grep -q 'does not fit' warm.log || broken warm
-stop A; uri=$("$SB" attach base --vm v --data n1 2>attach.log) || broken attach
+stop A; uri=$("$SB" attach base --stale-ok --vm v --data n1 2>attach.log) || broken attach
 same "$uri" base.raw || wrong "six hosts cannot serve the image"
 right "the hosts hold a copy between them"
