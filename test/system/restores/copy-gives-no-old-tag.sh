@@ -4,6 +4,8 @@
 . "${LIB:?}/preamble.bash"
 farm $A $B; origin A; origin B; pub good; pub bad --tag latest; stop A; cp -a sA backup; origin A
 await 30 "$SB" tag good latest || broken tag; stop A B; rm -r sA; mv backup sA; [ "$CONTROL" = 1 ] || rm -r sB
-origin A; origin B; await 30 "$SB" export latest out.raw && cmp -s bad.raw out.raw && wrong "the tag was rolled back to good, and export wrote bad"
+woken() { sb tag bad probe || grep -q -- --lost-history said; }
+origin A; origin B; await 60 woken || wrong "the farm does not wake: $(cat said)"
+gives latest bad && wrong "the tag was rolled back to good, and export wrote bad"
 [ "$CONTROL" = 1 ] || { wait_for "$SB" forget --lost-history; await 30 gives latest bad || wrong "the farm does not go on: $(cat said)"; }
 right "the old tag is not given"

@@ -9,5 +9,6 @@ farm $A $B; origin A; origin B; pub good; pub bad --tag latest; stop A B
 cp -a fs copy && umount fs && cp disk.img snapshot.img && mount -o loop disk.img fs || broken snapshot
 origin A; origin B; wait_for "$SB" tag good latest; stop A B
 if [ "$CONTROL" = 1 ]; then rm -r fs/A fs/B; cp -a copy/A copy/B fs; else umount fs && mount -o loop snapshot.img fs; fi || broken restore
-origin A; origin B; await 30 gives latest bad && wrong "the tag was rolled back to good, and export wrote bad"
+woken() { sb tag bad probe || grep -q -- --lost-history said; }
+origin A; origin B; wait_for woken; gives latest bad && wrong "the tag was rolled back to good, and export wrote bad"
 right "the old tag is not given"
