@@ -32,7 +32,7 @@ write of a reply checks again.
 The prototype let origins' keys through. They can be revoked too, so here they get no pieces, and an emptied origin fills only once the loss is accepted.
 A revoked origin's key can still join the log's own traffic, and so read the catalogue. Without that no member could catch up by itself.
 
-**A minority cannot vouch (N2730).** In 0.6.0 any member with an unmarked log ended the mark, if it had all that the backup had. A witness that was
+**A minority cannot vouch ([N2730](bugs/N2730-absent-member-vouches-for-backup.md)).** In 0.6.0 any member with an unmarked log ended the mark, if it had all that the backup had. A witness that was
 off for the last changes did so too, when both origins were restored beside it. Now the mark stays, and spreads, if the voters that are on a backup or an
 empty disk are a majority. This was found by reading, while the mark's rules were being extended.
 
@@ -44,7 +44,8 @@ three rows. `alone.go` and the hosts' receipts stay, since they are all that not
 ## What it costs
 
 - Moving a lone origin's store to another file system now takes `forget --lost-history`. So does moving two of three members' stores at once.
-- Until the loss is accepted, guests on hosts with narrower keys get pieces only from caches and other hosts. Their other reads wait.
+- Until the loss is accepted, guests on hosts with narrower keys get pieces only from caches and other hosts. Their other reads wait, and such a host
+  dials the origin about six times a second. A read that had waited for 10 s ended within a second of the acceptance.
 - A disk that comes back from before a restore still brings its changes, but in a farm of three the loss must be accepted all the same.
 - A save has one more `statx`. [Seats' holders](seats-have-holders.md#what-it-costs) has the timings of both designs.
 
@@ -59,6 +60,8 @@ states the rule, and `restores/device-rollback-gives-old-tag` shows it.
   the journal now hides times of birth. The check's old disks therefore stay unseen, and as hard as they were.
 - The mark was said to be saved "in the same write" as a log that a member takes. That is two files, and a crash between them left the new state with no mark.
   `state.json` now has the mark too.
+- A store that has files of other programs is not closed to other users as a whole, and the stamp counted as one. The script for a store that a group shares showed it.
+- A copy whose log is damaged, as when its two files are of different ages, had nothing to put the mark on. It now gets one by its stamp.
 - Many tests used `cp` for a snapshot. They now give the copy the stamp of a file system with no times of birth, so each still tests what it did.
 
 ## The history check
@@ -67,3 +70,10 @@ states the rule, and `restores/device-rollback-gives-old-tag` shows it.
 lasts until the loss is accepted, so any earlier answer from the copy has no order. No command with the revoked key may succeed at any time.
 The planted bugs `trust-copies` and `trust-keys` keep both rules honest.
 
+`go test ./test/history -run MovedStores -moved-program PATH` ran the scenes on 7247799c's program:
+
+| Scene | 7247799c | Now |
+|---|---|---|
+| Every store is a copy, by `cp -a` in a pair and by `cp -al` with a witness | The old tag was attached, and all six commands with the revoked key exited 0 | Holds |
+| Each store of a pair is moved in turn | Holds | Holds |
+| An origin is replaced behind a cut, in a pair and beside a dead witness | The old tag was attached after the move | Holds |

@@ -36,6 +36,8 @@ Three details were needed for safety:
 - Two waking voters with equal logs count those as committed. A newcomer that may not take the seat is no such voter.
 - A voter refuses a caller whose seat has gone to another holder. Before, a restart made it forget which run it had let in.
 
+The operator's word is spent once the log names the newcomer. At first it lasted for the whole run, which would have covered a later seat of the same old holder.
+
 Members of 0.6.0 would drop the holders from entries, so none is recorded until the catalogue has format 3, which it gets once every member knows it.
 
 ## What it deleted
@@ -48,7 +50,22 @@ voters' table of admitted runs. It stays, because an exact clone of a disk has i
 - One command for each new machine in a pair, or while the third member is away. A new disk needs it too if the machine has restarted, or if the origin runs in a new container.
 - In a farm of three, a new machine gets its vote 5 s after the old one fell silent at the earliest.
 - One entry after each reboot. Until it is committed that member does not confirm alone, so a pair that reboots and cannot save gives no tags.
+- The first scripts of N1544 and N2606 had the tag move with no operator, so they no longer get past their set-up. Their successors in `test/system/log` have the same verdict.
 - 0.6.0 cannot rejoin once every member has been upgraded.
+
+The timings are of this design and of [copied logs](copied-logs.md) together, which share a commit (f3f031bf) and a format, and add about 600 lines. A pair ran on copies of one
+published store, on four cores of a machine that was very busy. The two programs alternated.
+
+| Milliseconds | 7247799c | With both |
+|---|---|---|
+| From the first start until a tag is set | 77, 57, 69 | 82, 70, 92 |
+| 100 `tag` commands in a row | 3,311, 3,326, 3,164 | 3,336, 3,365, 3,579 |
+| From a restart of both until a tag is set | 61, 52, 63 | 53, 63, 83 |
+
+A founding has one more entry and a stamp to sync, and was 5 to 23 ms slower. The other rows are within the noise of that machine, except perhaps in the third run.
+
+A pair with a witness was upgraded from 7247799c one member at a time, under a guest, and one origin was taken back and forth. The files kept version 2 until the last member
+had changed. Then one entry recorded all three holders.
 
 ## The simulator
 
@@ -58,6 +75,9 @@ in farms of two and of three (`TestAReplacementBehindACutNeedsHolders`).
 
 One storm got stuck. A leader had committed its own removal and left, so the others still counted four voters, one of which was a newcomer. They named the command, while the newcomer,
 which knew of the commit, waited for a seat. The simulated operator had read only the newcomer's status, and now reads every member's, as `farm` does.
+
+Every upheaval and both kinds of storm then passed 120 seeds each. The storms had 906 power cuts, 219 empty disks and 112 uses of `replace`. The simulated operator gives the word only for a machine that has had an empty
+disk, so no reboot needed it.
 
 ## The history check
 
