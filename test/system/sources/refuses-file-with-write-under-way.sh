@@ -9,6 +9,7 @@ trap 'wait; rmdir "$group"' EXIT # control groups belong to the whole machine
 head -c 32M /dev/urandom >old.raw; head -c 32M /dev/urandom >new.raw; truncate -s 100M disk
 { mkdir fs "$group" && mkfs.ext4 -q disk && mount "$(loop_device disk)" fs; } || broken mount
 dd if=old.raw of=fs/rc1.raw bs=1M oflag=direct conv=fsync status=none; [ "${OWN:-}" ] || chown 65534 fs/rc1.raw
+at=$(filefrag -v -b1 fs/rc1.raw | awk '$1 == "0:" { print $4 + 0 }')
 for limit in write:4 read:16; do
   echo "$(mountpoint -d fs) $((${limit#*:} << 20))" >"$group/blkio.throttle.${limit%:*}_bps_device" || broken throttle
 done
@@ -20,7 +21,7 @@ slowly() { echo $BASHPID >"$group/cgroup.procs" && exec setpriv --bounding-set -
 digest() { slowly unshare -pf --mount-proc "$SB" publish "$1" --format raw --name "$2" --store store 2>>publish.log | tail -n 1; }
 old=$(digest old.raw old) new=$(digest new.raw new); [ "$old" ] || broken publish
 slowly dd if=new.raw of=fs/rc1.raw bs=32M oflag=direct conv=notrunc status=none & PID[dd]=$!
-writes() { grep "^$(mountpoint -d fs) Write [1-9]" "$group/blkio.throttle.io_service_bytes"; }; wait_for writes
+wait_for cmp -n 4096 -i "0:$at" new.raw disk # a reader that came before the first bytes had landed would stay ahead of the write
 [ "$CONTROL" = 1 ] && wait "${PID[dd]}"
 case $(digest "$source" rc1) in
 '') grep -q "changed while" publish.log && right "refused: $(tail -n 1 publish.log)"; broken "the publish" ;;

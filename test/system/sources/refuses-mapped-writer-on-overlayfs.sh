@@ -5,7 +5,7 @@
 . "${LIB:?}/preamble.bash"
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed. CONTROL=1 leaves the trigger out.
 # OVERLAY has more options for the overlay, and UPPER those of the file system under it.
-name_origins $A; origin A; MEMORY=256MiB
+farm $A; origin A; MEMORY=256MiB
 node 1
 # A file system of its own, so that no other program's work cleans the file's pages.
 truncate -s 320M fs.img; mkdir fs merged; mkfs.ext4 -q fs.img && mount -t "${UPPER:-ext4}" "$(loop_device fs.img)" fs || broken "no file system"
