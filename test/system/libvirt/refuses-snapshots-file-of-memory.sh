@@ -10,7 +10,7 @@ is_refused() {
 domain web /run/vms/web.sock || exit 2
 snapshot unrecorded --no-metadata
 io 'write -P 1 0 64k' && snapshot recorded && io 'write -P 2 0 64k' && virsh -q save web "$W/last" || exit 2
-is_refused unrecorded 'has not changed since'
+is_refused unrecorded 'does not match the Swarmboot disk'
 cp recorded copy; is_refused copy 'has the memory of the snapshot'
 mv recorded moved; is_refused moved 'may have the memory of the snapshot'
 mv moved recorded
