@@ -268,6 +268,8 @@ Entries name releases by commit or by order:
 | Entry | The design that it chose | Does it stand? |
 |---|---|---|
 | [layout](layout.md) | The tree is in layers that the linter enforces. | Yes. |
+| [parts-of-the-origin](parts-of-the-origin.md) | Uploads, the replica, records and hosts each have a package with its own state. | Yes. |
+| [old-programs](old-programs.md) | A farm rolls only from the last release. Older programs are told by what they leave out, and refused (N2740). | Yes. |
 | [lab](lab.md) | Stand-in guests check generated blocks without holding the image. | Yes. |
 | [rival](rival.md) | The libtorrent rival lives in this repository, under the lab's guests and network. | Yes. |
 | [simulator](simulator.md) | The simulator runs the real scheduler, with processor costs fitted to real storms. | Yes. It does not predict worst reads. |
