@@ -6,6 +6,7 @@
 # Open bug.
 . "${LIB:?}/preamble.bash"
 name_origins $A; origin A; SIZE=64M pub rc1 --tag latest; MEMORY=256MiB node 1 --no-keep-awake --background-rate 1MB/s
+ln -s k ci.key
 recipe=$(sed -n '/^## Choose a host/,/^## J/s/^    swarmboot /"$SB" /p' "$SRC/docs/monitoring.md" | head -1)
 [ -n "$recipe" ] || exit 2
 if [ "$CONTROL" != 1 ]; then

@@ -1,0 +1,94 @@
+# One harness for the scripts
+
+## The problem
+
+The 450 scripts were named by bug, and lay in three folders by state. Nobody could list what is tested about `gc`. Nine general preambles and 66 private
+ones each made namespaces, a work folder, a clean-up and daemons, with four meanings of `await`. That had cost real failures:
+
+- One preamble went on inside the checkout when `mktemp` failed, and five of its files were committed.
+- Loop devices belong to the whole machine, and `publish` looks at every one of them. It blamed a device that another test was detaching (N2500).
+- An open bug that passed three times failed CI. X33 once did so by chance.
+- A shell's own error, such as an unset variable, exits with 1, which counted as the bug showing.
+
+## The design
+
+A script is `test/system/SUBJECT/NAME.sh`, and its name says what holds. Its bug's ID is in its first comment, so `git grep -l ID test/system` finds it,
+also where older entries of this journal name `test/known`. Its state is a line in that comment. [test/README.md](../test/README.md) has the rules.
+
+The runner alone makes the sandbox, and one preamble has the verdicts and daemons. Scripts that go on in Python start from the same preamble. Their library
+still has its own three verdicts and its own way to start a daemon.
+
+| Question | Choice | Why |
+|---|---|---|
+| How to end a script's processes | The test's program runs again as a subreaper, and kills its descendants | A PID namespace is simpler, but a node behaves differently in a container, and several scripts test just that. A process group misses `setsid` and the file's servers. A cgroup would meet those of `run` |
+| Who cleans up | That keeper, which also thaws, unmounts and detaches | A trap does not run after KILL, and each script had to know its own order |
+| How to protect the checkout | It is mounted read-only, and `.ci/run` compares it before and after | A check in the preamble protects only those who use it |
+| How to keep loop devices apart | `/sys/block` starts empty, and shows only the devices that the test links there and holds to its end | See below |
+| What counts as a verdict | Exit 1 with `WRONG: ` in the output | Any other exit is a failed set-up, which fails CI for an open bug too |
+| Earlier releases | The runner builds each once, before the script's time begins | About twenty scripts each built their own |
+
+A private `/dev` with a range of loop devices for each test was considered, and not built. The kernel gives any free device to whoever asks, so another test
+could still take one from the range. Hiding is enough: attaching is atomic, and a device that stays attached keeps its number. A plain `mount -o loop` stays
+hidden, so the scripts about sources use `loop_device`. Each of CI's lanes hides the machine's devices in the same way, and Go tests call `sandbox.LoopDevice`.
+
+The scripts and their shell libraries went from 10,634 lines and 736 kB to 8,652 lines and 570 kB, before 14 open bugs' scripts were added. One script that ran
+another twice became two. All pass ShellCheck's warnings, where only its errors were checked.
+
+## What differs for a script
+
+Waits for a daemon's start and for a first publish went from 10 to 25 s up to 30 or 60 s. They are set-ups, and no verdict depends on them. One limit became
+stricter by unification: a comparison of disks has 30 s where some had 40. Nodes have one scheme of addresses, and most now keep processors awake, as by default.
+The two scripts that hold a read to 2 s beside other scripts now run alone. X71's limit of 5 s was already back, since 1962ccf5.
+
+## Sleeps
+
+Of 260 sleeps between 0.3 and 99 s, 215 are left. Most of these are the length of a fault, a timer of the program's, or a time in which something must not happen.
+Some are still pauses for a farm to settle, for which no command shows an event. Two replacements were wrong, and both are worth knowing.
+
+**N1440 lost its teeth.** It slept for a second after starting a slow write. The first event that I chose, the write's arrival in the control group's counters,
+came too early: the publisher then stayed ahead of the write and saw one version. The script passed on the build with the bug, and only the sample below showed it.
+It now waits until the write's first bytes are on the device.
+
+**N1546 showed a window.** With its first sleep gone, it failed three times of three on 0.6.0. An origin that has just started names a new image to hosts before it gives
+receipts. The script stopped the origin as soon as the host knew the name, so the host had no receipt, and nothing noticed the restore. The sleep had only moved the script
+out of that window. It now waits for the receipt. The window itself remains in 0.6.0: about a second after an origin's start, and only if the origin is lost within it.
+
+## Do the scripts still fail without their fixes?
+
+Twenty of the 392 fixed cases were drawn at random. Each ran against the parent of the commit that added it, or against the release before if that commit changed no code.
+
+| Case | Build | Verdict |
+|---|---|---|
+| N2464 `files/new-server-keeps-guest-from-older-folder` | 9dc6ad25 | Wrong |
+| N1540 `upgrades/from-0.5.0-keeps-log-and-guests` | 79c7d787 | Right, and so is its old script. It guards an upgrade, and never failed |
+| N1620 `jobs/wait-lasts-its-time` | a3ba84aa | Wrong |
+| X70 `sources/refuses-second-part-of-split-gzip` | e2c7ad9d | Wrong |
+| N1847 `files/sendfile-sees-write-through-socket` | ffa6305a | Wrong |
+| X172 `files/mapping-sees-write-through-socket` | ffa6305a | Wrong |
+| N1440 `sources/refuses-loop-device-with-write-under-way` | b7283189 | Right at first, where its old script said wrong. Wrong after the repair above |
+| X129 `keys/revocation-outlasts-one-member` | e730f079 | Wrong |
+| X181 `jobs/survives-time-namespace` | 6ce2ccae | Wrong |
+| X185 `reads/finds-holder-beside-hung-origin` | 88dce62a | Wrong |
+| N1788 `restores/backup-spares-new-hosts-image` | c4e3b586 | Wrong |
+| N1785 `export/silent-origin-delays-no-reader` | 4e342736 | Wrong |
+| X10 `names/silent-origin-gives-no-old-tag` | bd3661c | Wrong |
+| N1571 `sources/artifact-gives-disk-and-not-seed` | 6f6cca25 | Wrong |
+| X146 `export/standalone-read-passes-over-hung-origin` | 2dec080c | Wrong |
+| N1610 `reads/on-time-beside-early-publish` | 3264b699 | Wrong |
+| N1424 `disks/unheard-resume-keeps-ttl` | b44dbf74 | Wrong |
+| X128 `cli/check-settings-fails-refused-flags` | 6ce2ccae | Wrong |
+| N666 `disks/reader-on-sick-host-outlives-container` | bf08d5c1 | Wrong |
+| N704 `sources/includes-partitions-unsynced-writes` | f99360bd | Wrong |
+
+After N1440, 38 fixed cases whose waits or loop devices had changed were run in the same way. Two could not be set up on their old builds, which need the setting `to`; with it they
+are wrong there. N1148 is right on 0.3.0, as its old script is, since no release had that bug. The other 35 are wrong, as they should be.
+
+The 14 new open cases were also run with `CONTROL=1`, apart from N2613. That found one, N2622, whose converted script was wrong for want of a key file.
+
+## Lanes
+
+Twelve lanes became six: `unit`, `farms`, `system`, `lint`, `timed` and `faults`. The four that a review proposed would put `history`, `e2e`, `lab`, `faults` and the timed scripts
+one after another, since each needs its cores to itself. By [their earlier times](ci-lanes.md) that is over 20 minutes, and `faults` would hold 16 cores for all of it.
+The six are an estimate from those times too: no whole run was timed for this entry. Property tests have a fixed seed in the lane `unit`, and the history check keeps its fresh ones.
+
+A lane now runs one script for each core, where it ran one for two. On four cores of a busy machine, 24 at once gave no failure in the 229 scripts about files, jobs, disks, names, the log and upgrades.
