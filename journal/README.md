@@ -282,6 +282,7 @@ Entries name releases by commit or by order:
 | [whole-examples](whole-examples.md) | The tests type the examples' commands, against a small Debian disk with cloud-init. | Yes. |
 | [unsteady-tests](unsteady-tests.md) | Planted delays find the tests that wait for the wrong event. | Yes. |
 | [ci-lanes](ci-lanes.md) | CI runs in lanes side by side, each with its own cores, network and file system. | Yes. |
+| [one-harness](one-harness.md) | Scripts are filed by subject, and share one preamble and one sandbox. CI has six lanes. | Yes. |
 
 ## Measurements and checks
 

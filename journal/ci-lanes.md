@@ -3,6 +3,8 @@
 `.ci/run` took 25 to 30 minutes on 32 cores, because the packages that hold farms to deadlines ran one after another on an otherwise
 idle machine. Each now has cores, a network and a file system of its own, and they run side by side. The aim is 12 minutes.
 
+The lanes have since been [regrouped into six](one-harness.md#lanes).
+
 ## What each lane costs
 
 These are single runs, before the catalogue became a Raft log. The machine had 32 cores and was busy with other work, with a load
