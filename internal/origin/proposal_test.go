@@ -104,6 +104,24 @@ func TestALoneOriginGivesAProposalAtOnce(t *testing.T) {
 	})
 }
 
+// N2720: a lookup that needed confirming said that such an image did not exist, which no job would retry.
+func TestAProposalThatALoneOriginCannotLogIsNeitherConfirmedNorDenied(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r, ctx, ref := newRig(t, 1), t.Context(), catalog.Ref{Name: "rc"}
+		s, reader := r.origins[0], r.client(keys.Reader)
+		r.publish("first", numbered(1))
+		mend := s.failOn(writesLog)
+		record := s.seed(ref.Name, numbered(2))
+		_, err := reader.Resolve(ctx, ref)
+		wantRetry(t, err)
+		if image, err := reader.ResolveStale(ctx, ref); err != nil || image.Digest != record.Digest || !image.Unsure {
+			t.Errorf("a lookup that may be stale gave %+v (%v)", image, err)
+		}
+		mend()
+		eventually(t, "the name is confirmed", func() bool { _, err := reader.Resolve(ctx, ref); return err == nil })
+	})
+}
+
 func TestAProposalThatConflictsIsSetAside(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)

@@ -80,6 +80,8 @@ func (o *Origin) lookUpWord(ctx context.Context, q originapi.Confirmation, stale
 	case errors.Is(err, store.ErrNotFound):
 		if proposal, unlogged := o.shelf.Notice(ctx, q.Name); unlogged && staleOK {
 			return originapi.Answer{Record: proposal, Unconfirmed: true}, nil
+		} else if unlogged {
+			return originapi.Answer{}, retry.Later(fmt.Errorf("it cannot confirm %s, which is in its store, until its log has taken that name", q.Name))
 		}
 	case record.Name != q.Name:
 		o.prepareLoneAnswer(ctx, q.Name)
