@@ -171,7 +171,8 @@ Entries name releases by commit or by order:
 | [several-disks](several-disks.md) | A VM's disks are slots of one overlay, under one record, so they have one life. | Yes. |
 | [commit](commit.md) | The command, and not the node, publishes a disk, and reads only what changed. | Yes. |
 | [waiting-for-images](waiting-for-images.md) | Jobs wait for an image by one long poll for each host, which is only a hint. | Yes. |
-| [origins-away](origins-away.md) | Hosts save the names and tags that origins announce, and boot from those in an outage. | Yes. |
+| [origins-away](origins-away.md) | Hosts save the names and tags that origins announce, and boot from those in an outage. | In part. [confirmed-names](confirmed-names.md) has a job ask for that. |
+| [confirmed-names](confirmed-names.md) | A bare name needs the log's word, as a tag does. Only a digest or `--stale-ok` does without it. | Yes. |
 | [standalone](standalone.md) | `run --standalone` has a node inside the command, with a shared cache over direct links in place of the swarm. | Yes. |
 | [command-start](command-start.md) | Commands start faster within one program, and the lab stays in it. | Yes. A start costs about half of what it did, and the aim was a third. |
 
@@ -251,6 +252,7 @@ Entries name releases by commit or by order:
 | [rotation](rotation.md) | Daemons report their key's step of a rotation, and `farm` lists those that differ. | Yes. |
 | [revocation](revocation.md) | The farm's key signs revocations, which members and hosts exchange outside the log. | Yes. |
 | [strict-settings](strict-settings.md) | One wrapper round every flag's parser refuses empty values and sizes that cannot be meant. | Yes. |
+| [paths-are-no-addresses](paths-are-no-addresses.md) | One check after the parser refuses an address in place of a folder or a file. | Yes. |
 | [ordinary-machines](ordinary-machines.md) | A store's folder is private, exit code 2 means wrong settings, and config numbers are read as written. | Yes. [job-processes](job-processes.md) changed when systemd restarts a daemon. |
 
 ## Watching a farm

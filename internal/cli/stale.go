@@ -1,8 +1,13 @@
 package cli
 
 import (
+	"errors"
+	"time"
+
 	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/origin/originclient"
+	"swarmboot/internal/platform/retry"
 )
 
 // staleFlag belongs to every command that turns a name or a tag into bytes.
@@ -12,12 +17,20 @@ type staleFlag struct {
 	StaleOK bool `name:"stale-ok" help:"If the origins cannot confirm a name or a tag, take the image that it last stood for."`
 }
 
-// resolve looks an image up for a command that asks the origins itself.
+// wakeTime is enough for origins that have just started to catch up with each other.
+const wakeTime = 3 * time.Second
+
+// resolve looks an image up for a command that asks the origins itself. It asks again for a while if an origin answers that it cannot tell yet.
 func (f staleFlag) resolve(e *env, client *originclient.Client, ref catalog.Ref) (originclient.Image, error) {
-	if !originclient.MayBeStale(ref, f.StaleOK) {
-		return client.Resolve(e.ctx, ref)
+	lookUp := client.Resolve
+	if originclient.MayBeStale(ref, f.StaleOK) {
+		lookUp = client.ResolveStale
 	}
-	image, err := client.ResolveStale(e.ctx, ref)
+	end := time.Now().Add(wakeTime)
+	image, err := lookUp(e.ctx, ref)
+	for retry.Worthwhile(err) && errors.As(err, new(originapi.RemoteError)) && time.Now().Before(end) && retry.Sleep(e.ctx, 100*time.Millisecond) {
+		image, err = lookUp(e.ctx, ref)
+	}
 	if err == nil && image.Unsure {
 		warnUnconfirmed(e, image.Name, image.Tag)
 	}

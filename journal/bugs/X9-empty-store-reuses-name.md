@@ -48,3 +48,7 @@ The first store of a new farm of several origins needs `--origins none` on a mac
 
 An origin with no log gave its proposal after waiting only 150 ms for the others. It now waits 2.5 s, which delays such a boot by as much if a peer hangs.
 `TestAStoreWithNoLogWaitsForASlowMembersWordOnAName` checks it. With the peers off the case stays open, for the reason above. `x9-new-host-gets-stores-proposal.sh` shows it.
+
+## Closed in 0.7.0
+
+[A bare name needs confirming](../confirmed-names.md), so only a host that gives a digest or `--stale-ok` gets a proposal.
