@@ -101,7 +101,8 @@ func (seen observation) verdict() Verdict {
 		client := Leftover{PID: c.PID}
 		if seen.disk.Job == os.Getpid() { // in a container, the node's PIDs name other processes
 			id := process.Of(c.PID)
-			if client.Name = id.Name(); diskfile.IsOwnServer(id) && !fileOpen { // it has yet to tell the node
+			client.Name = id.Name()
+			if diskfile.IsOwnServer(id) && !fileOpen { // it has yet to tell the node
 				continue
 			}
 		}
