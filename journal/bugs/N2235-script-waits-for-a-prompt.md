@@ -52,11 +52,11 @@ Earlier boots were crowded only mildly, so their emulators never waited for more
 | Trial | Result |
 |---|---|
 | The whole script on one core | 16 of 16 passed |
-| The example's job on a fresh commit, with QEMU stopped at random for 10 to 1,500 ms | None of 19 was silent. One printed an RCU stall at 279 s of its own time, after 36 real seconds |
-| The kernel alone, with such stops | In 4 of 161 boots it took a TSC of 2,594 MHz for a far slower one, at worst 42 MHz. Such guests still booted |
+| The example's job on a fresh commit, with QEMU stopped at random for 10 to 1,500 ms | None of 17 was silent. One printed an RCU stall at 279 s of its own time, after 36 real seconds |
+| The kernel alone, with such stops | In 4 of 175 boots it took a TSC of 2,594 MHz for a far slower one, at worst 42 MHz. Such guests still booted |
 | One stop for a multiple of 54.9 ms, which is the PIT's period, while the kernel makes its quick measurement | In 3 of 31 boots it took the TSC for 10 to 52 times faster than it is |
 | The kernel told that the TSC is 1,000 times faster | It printed nothing for 113 s, and then booted |
-| The example's job on a fresh commit, beside the 25 or so scripts that its lane runs at about that time | None of NBOOTS was silent |
+| The example's job on a fresh commit, beside 33 of the scripts that its lane runs at about that time | None of 93 was silent |
 
 A guest whose clock is too slow waits silently for 100 ms of its own time, to measure its APIC timer. For that to take 90 s, a stop of at least 0.2 s must
 begin within a millisecond or so, and end within a 256th of the PIT's period. That is perhaps once in a million boots, and the script failed twice in some dozens.
@@ -64,4 +64,4 @@ begin within a millisecond or so, and end within a 256th of the PIT's period. Th
 The guest's kernel is now told a speed, and keeps time by the HPET. Its loader and its kernel also print from their first moment, so the next silence will show whether
 QEMU, the loader or the kernel had stopped. The script's limit of 90 s stays. The other guests of the tests still measure their own clocks.
 
-Reading found no lost wake-up in the node's pool of workers, and no script of the lane that stops another's process. Scripts now have process namespaces of their own.
+Reading found no lost wake-up in the node's pool of workers, and no script of the lane that stops another's process.
