@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"swarmboot/internal/disk/device"
+	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 
 	"golang.org/x/sync/errgroup"
@@ -110,10 +111,12 @@ func BenchmarkRead(b *testing.B) {
 }
 
 func TestClosedClientIsNoLongerCounted(t *testing.T) {
-	f := serve(t, device.Config{Disk: newMemoryDisk(4096)})
-	for range 200 {
-		if dial(t, f.uri).Close(); f.Clients() != 0 {
-			t.Fatal("the server still counts a client whose Close has returned")
+	bubble.Test(t, func(t *testing.T) { // Close waits for the server only so long
+		f := serve(t, device.Config{Disk: newMemoryDisk(4096)})
+		for range 200 {
+			if dial(t, f.uri).Close(); f.Clients() != 0 {
+				t.Fatal("the server still counts a client whose Close has returned")
+			}
 		}
-	}
+	})
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"sync"
@@ -13,6 +12,7 @@ import (
 	"testing"
 
 	"swarmboot/internal/disk/device"
+	"swarmboot/internal/platform/network"
 	"swarmboot/test/must"
 
 	"go.uber.org/goleak"
@@ -112,7 +112,7 @@ func serve(t testing.TB, e device.Config) *fixture {
 	t.Cleanup(func() { os.RemoveAll(dir) })
 	f := &fixture{socket: filepath.Join(dir, "a b+c&d.sock")}
 	f.uri = URI("vm", f.socket)
-	l, err := net.Listen("unix", f.socket)
+	l, err := network.Listen("unix", f.socket)
 	must.Pass(t, err)
 	e.Name, e.Log = "vm", slog.New(slog.NewTextHandler(&f.log, nil))
 	f.Device = device.New(e)

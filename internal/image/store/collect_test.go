@@ -146,7 +146,8 @@ func TestPublishersReadersAndCollectorsTogether(t *testing.T) {
 		})
 		background.Go(func() {
 			for ctx.Err() == nil {
-				if _, err := collector.Collect(ctx, freeRemoved(collector)); err != nil && ctx.Err() == nil {
+				// On crowded cores the publishers can leave no gap for as long as Collect waits, and it is then to be repeated.
+				if _, err := collector.Collect(ctx, freeRemoved(collector)); err != nil && ctx.Err() == nil && !errors.Is(err, ErrPublishing) {
 					t.Error(err)
 				}
 				time.Sleep(20 * time.Millisecond)

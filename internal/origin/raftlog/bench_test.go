@@ -17,7 +17,7 @@ func BenchmarkReadStorm(b *testing.B) {
 			const reads = 16000
 			var waits []time.Duration
 			for b.Loop() {
-				f := farmFor(b)
+				f := newFarm(b)
 				f.startAll(c.members...)
 				names, round := f.roles(c.members...), make([]time.Duration, reads)
 				var readers sync.WaitGroup

@@ -100,12 +100,7 @@ type origin struct {
 	t testing.TB
 }
 
-func newFarm(t *testing.T) *farm {
-	t.Parallel()
-	return farmFor(t)
-}
-
-func farmFor(t testing.TB) *farm {
+func newFarm(t testing.TB) *farm {
 	return &farm{t: t, running: map[string]*origin{}, paused: map[string]bool{}, disks: map[string]*crashfs.FS{}, seeds: map[string]string{}}
 }
 
