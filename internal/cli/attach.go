@@ -39,7 +39,8 @@ type diskFlags struct {
 	Fresh  bool          `xor:"old" help:"If the VM has a disk, delete it and make a clean one."`
 	ttlFlag
 
-	forJob bool // the disk's files end with this process
+	anyFile   bool          // File was not asked for, so a file that the disk has already will do
+	fileOwner nodeapi.Owner // as checkFile has looked it up
 }
 
 type ttlFlag struct {
@@ -179,11 +180,6 @@ func (f *diskFlags) attach(e *env, line *kong.Context, a nodeapi.Attach) (disk n
 	if folder := barrier(disk.Socket, a.Owner); folder != "" {
 		e.log.Warn("the socket's owner may be unable to pass through a folder on the way to it: use chmod o+x", "folder", folder)
 	}
-	if a.File != "" {
-		if _, err := f.node().Release(e.ctx, nodeapi.Lease{VM: disk.VM}); errors.Is(err, nodeapi.UnknownCall) { // it names no lease
-			e.log.Warn("mmap, sendfile and splice on the file will wait until the node is upgraded, since this one would let them read old bytes")
-		}
-	}
 	return disk, nil
 }
 
@@ -258,7 +254,7 @@ func (c *attachCommand) Run(e *env, line *kong.Context) error {
 		disk, err = socket.Link(e.ctx, disk, c.Format == "vhost-user")
 	} else if file != "" {
 		c.Format = "file"
-		_, err = c.serveFiles(e.ctx, file, disk)
+		_, err = c.mounts(file, disk).Serve(e.ctx)
 	}
 	if err == nil {
 		err = e.print(disk.WithForms(), func(w io.Writer) { printForms(w, disk, file, c.Format) })

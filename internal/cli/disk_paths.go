@@ -29,8 +29,14 @@ func (f *diskFlags) checkPath(e *env, vm, flag string, typed verbatim, fits func
 	}
 	if present != nil && !f.Fresh {
 		names = append(names, present.Names()...)
-		if file, _ := diskfile.FileOf(diskfile.SocketsOf(present)...); file != "" && flag == "--socket" { // Check meets the error too
+		switch file := diskfile.PathOf(*present); {
+		case file == "":
+		case flag == "--socket":
 			return "", wrongValue{fmt.Errorf("--socket: VM %s has the file %s, whose server the disk would then refuse: unmount that file first", vm, file)}
+		case f.anyFile:
+			resolved = string(file)
+		case string(file) != resolved && !present.ReadOnly:
+			return "", wrongValue{fmt.Errorf("--file: VM %s has the file %s, which is its disk's only writer: use that file, or unmount it first", vm, file)}
 		}
 	}
 	if err := diskfile.Path(resolved).Check(names, present, fits); err != nil {
@@ -41,21 +47,13 @@ func (f *diskFlags) checkPath(e *env, vm, flag string, typed verbatim, fits func
 
 func (f *diskFlags) checkFile(e *env, vm string) (diskfile.Path, error) {
 	return f.checkPath(e, vm, "--file", f.File, func(string) error {
-		owner, err := f.fileOwner(e.ctx)
+		owner, err := lookupOwner(e.ctx, f.SocketOwner)
 		if err != nil {
-			return err
+			return fmt.Errorf("--socket-owner: %w", err)
 		}
-		return diskfile.CheckFUSE(owner.UID, owner.GID)
+		f.fileOwner = *cmp.Or(owner, &nodeapi.Owner{UID: -1, GID: -1})
+		return diskfile.CheckFUSE(f.fileOwner.UID, f.fileOwner.GID)
 	})
-}
-
-// fileOwner has -1 for each ID that --socket-owner does not give.
-func (f *diskFlags) fileOwner(ctx context.Context) (*nodeapi.Owner, error) {
-	owner, err := lookupOwner(ctx, f.SocketOwner)
-	if err != nil {
-		return nil, fmt.Errorf("--socket-owner: %w", err)
-	}
-	return cmp.Or(owner, &nodeapi.Owner{UID: -1, GID: -1}), nil
 }
 
 func fitsSocket(path string) error {
@@ -65,13 +63,9 @@ func fitsSocket(path string) error {
 	return nil
 }
 
-// serveFiles gives a VM's disks as files, as the flags ask.
-func (f *diskFlags) serveFiles(ctx context.Context, path diskfile.Path, disk nodeapi.Disk) (stop func(), _ error) {
-	owner, err := f.fileOwner(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return diskfile.Mounts{Data: f.Data, Owner: *owner, EndsWithCaller: f.forJob}.Start(ctx, path, disk)
+// mounts describes the files at a path that checkFile has returned.
+func (f *diskFlags) mounts(path diskfile.Path, disk nodeapi.Disk) diskfile.Mounts {
+	return diskfile.Mounts{Data: f.Data, Disk: disk, Path: path, Owner: f.fileOwner}
 }
 
 func removeFiles(ctx context.Context, e *env, disk *nodeapi.Disk) {

@@ -10,10 +10,10 @@ type fileArguments struct {
 	Files    []diskfile.File `arg:"" help:"Its files."`
 }
 
-// holdFilesCommand is the process that serveFiles starts.
+// holdFilesCommand is the process that diskfile.Mounts starts.
 type holdFilesCommand struct{ fileArguments }
 
-func (c *holdFilesCommand) Run(e *env) error { return diskfile.RunHolder(e.ctx, c.Files) }
+func (c *holdFilesCommand) Run(e *env) error { return diskfile.RunHolder(e.ctx, c.Data, c.VM, c.Files) }
 
 // serveFilesCommand is the child of holdFilesCommand.
 type serveFilesCommand struct{ fileArguments }

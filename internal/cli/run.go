@@ -69,9 +69,9 @@ func (c *runCommand) Run(e *env, line *kong.Context) error {
 		defer stop()
 	}
 	if c.File == "" && c.Command.parsed().WantsFile() {
+		c.anyFile = true
 		c.File = verbatim(filepath.Join(os.TempDir(), "swarmboot-"+strings.ToLower(rand.Text()[:16])+".raw"))
 	}
-	c.forJob = true
 	file, err := c.checkFile(e, vm)
 	if err != nil {
 		return err
@@ -103,22 +103,15 @@ func (c *runCommand) job(e *env, disk nodeapi.Disk, file diskfile.Path, commits 
 		Form: func(format, disk string) string { return form[qualified(format, disk)] },
 	}
 	if file != "" {
-		j.Files = jobFiles{&c.diskFlags, file, disk}
+		files := c.mounts(file, disk)
+		files.EndsWithCaller, files.Except = true, j.Command.DisksWithoutFile()
+		for _, name := range files.Except {
+			delete(form, qualified("file", name))
+		}
+		j.Files = files
 	}
 	return j
 }
-
-// jobFiles implements job.Files.
-type jobFiles struct {
-	flags *diskFlags
-	path  diskfile.Path
-	disk  nodeapi.Disk
-}
-
-func (f jobFiles) Serve(ctx context.Context) (func(), error) {
-	return f.flags.serveFiles(ctx, f.path, f.disk)
-}
-func (f jobFiles) Lost() string { return f.path.LostFile(f.disk) }
 
 // runJob runs the job to its end, and prints what became of it.
 func (c *runCommand) runJob(e *env, j *job.Job) error {

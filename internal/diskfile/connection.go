@@ -23,9 +23,6 @@ type connection struct {
 	// setPipeline is given a second connection that lasts no longer than the client, and then nil.
 	setPipeline func(*nbd.Pipeline)
 
-	// reclaim is set if a writer's handles were inherited. The node knows the writer by its process, which has changed.
-	reclaim bool
-
 	waiting *waiting
 	cutOff  atomic.Bool // the node has dropped it, and it has not hung up since
 	opens   atomic.Int64
@@ -68,9 +65,8 @@ func (c *connection) wake() {
 //
 // The node knows nothing of a killed server's successor until that has connected, and may meanwhile serve the disk without writes
 // that the guest counts on. Nor does it know how old that guest is.
-// So a file that is open from the start needs a check, which hears whether a dial has failed, and ends ctx in doubt.
-func (c *connection) maintain(ctx context.Context, takenOver bool, check func(missedNode bool)) {
-	unsure := false
+// So a file that is open from the start needs a check, which ends ctx in doubt. Each new client is used only after prepare.
+func (c *connection) maintain(ctx context.Context, takenOver bool, check, prepare func()) {
 	for ctx.Err() == nil {
 		if !c.isOpen() && !c.isCutOff() {
 			c.await(nil)
@@ -78,12 +74,11 @@ func (c *connection) maintain(ctx context.Context, takenOver bool, check func(mi
 		}
 		client, err := nbd.Dial(ctx, c.uri)
 		if err != nil {
-			unsure = takenOver
 			retry.Sleep(ctx, redialEvery)
 			continue
 		}
 		if takenOver {
-			check(unsure)
+			check()
 		}
 		if ctx.Err() != nil {
 			client.Close()
@@ -94,10 +89,8 @@ func (c *connection) maintain(ctx context.Context, takenOver bool, check func(mi
 			client.Close()
 			continue
 		}
-		if takenOver && c.reclaim {
-			client.Claim()
-		}
-		takenOver, unsure = false, false
+		takenOver = false
+		prepare()
 		pipeline, _ := nbd.DialPipeline(ctx, c.uri) // without it, the client takes every request
 		c.setPipeline(pipeline)
 		c.set(client)

@@ -3,7 +3,6 @@ package diskfile
 import (
 	"errors"
 	"os"
-	"sync"
 	"syscall"
 	"time"
 
@@ -17,45 +16,14 @@ import (
 // file is a FUSE file system whose root is one file of a fixed size.
 type file struct {
 	fuse.RawFileSystem
-	node     *connection
-	handles  *handles
-	pages    *pages
-	turns    *turns
-	refused  func(cause error) // hears of a refused write before its caller does
-	size     int64
-	readOnly bool
-
-	mu         sync.Mutex
-	attributes fuse.Attr
-	access     *os.File // a copy of attributes, for the server's successor
-}
-
-func newFile(f File, node *connection, handles *handles, refused func(error)) *file {
-	attributes := fuse.Attr{
-		Ino: fuse.FUSE_ROOT_ID, Size: uint64(f.Size), Blocks: uint64(f.Size / 512), Blksize: 4096, Nlink: 1,
-		Mode: syscall.S_IFREG | 0o600, Owner: *fuse.CurrentOwner(),
-	}
-	if f.UID >= 0 {
-		attributes.Uid = uint32(f.UID)
-	}
-	if f.GID >= 0 {
-		attributes.Gid, attributes.Mode = uint32(f.GID), attributes.Mode|0o060
-	}
-	if f.ReadOnly {
-		attributes.Mode &^= 0o222
-	}
-	now := time.Now()
-	attributes.SetTimes(&now, &now, &now)
-	return &file{
-		RawFileSystem: fuse.NewDefaultRawFileSystem(), node: node, handles: handles, refused: refused, turns: &turns{node: node, handles: handles},
-		size: f.Size, readOnly: f.ReadOnly, attributes: attributes, pages: &pages{socket: f.Socket, handles: handles, due: make(chan struct{}, 1)},
-	}
-}
-
-// inheritAttributes takes the attributes that an earlier server was given, and keeps later ones in the same place.
-func (f *file) inheritAttributes(access *os.File) {
-	f.access = access
-	_, _ = access.ReadAt(bytesOf(&f.attributes), 0) // it is in memory, and empty until they change
+	node       *connection
+	handles    *handles
+	attributes *attributes
+	point      *os.File
+	refused    func(cause error) // hears of a refused write before its caller does
+	seek       func(from int64, hole bool) (int64, error)
+	size       int64
+	readOnly   bool
 }
 
 func (f *file) GetAttr(_ <-chan struct{}, _ *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
@@ -68,51 +36,35 @@ func (f *file) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut)
 	if size, set := in.GetSize(); set && size != uint64(f.size) {
 		return fuse.EPERM
 	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if mode, set := in.GetMode(); set {
-		f.attributes.Mode = syscall.S_IFREG | mode&0o777
+	if f.readOnly { // The kernel would not notice that an asynchronous write has moved another file's time.
+		out.SetTimeout(time.Hour)
 	}
-	if uid, set := in.GetUID(); set {
-		f.attributes.Uid = uid
-	}
-	if gid, set := in.GetGID(); set {
-		f.attributes.Gid = gid
-	}
-	out.Attr = f.attributes
-	out.SetTimeout(time.Hour)
-	if in.Valid == 0 {
-		return fuse.OK
-	}
-	_, err := f.access.WriteAt(bytesOf(&f.attributes), 0)
+	var err error
+	out.Attr, err = f.attributes.set(in)
 	return fuse.ToStatus(err)
 }
 
-// StatFs gives the number of opens as that of files, for File.IsOpen.
+// StatFs shows an empty file system, since the disk's room is the node's. It also answers File.ask: the number of files is that of opens,
+// and one block is reserved once somebody has written to the bare mount point.
 func (f *file) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
-	*out = fuse.StatfsOut{Blocks: uint64(f.size / 512), Files: uint64(f.node.opens.Load()), Bsize: 512, Frsize: 512, NameLen: unix.NAME_MAX}
+	blocks, opens := uint64(f.size/sector), uint64(f.node.opens.Load())
+	*out = fuse.StatfsOut{Blocks: blocks, Bfree: blocks, Bavail: blocks, Files: opens, Ffree: opens, Bsize: sector, Frsize: sector, NameLen: unix.NAME_MAX}
+	if isWritten(f.point) {
+		out.Bavail--
+	}
 	return fuse.OK
 }
 
-// Open returns once the node counts the disk as used. Reads and writes pass the page cache by, so that
-// a write through a socket seldom has to wait until that is cleared.
+// Open returns once the node counts the disk as used. It keeps the cached pages: dropping one whose write is under way
+// would let a reader bring the old bytes back.
 func (f *file) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	access := uint8(in.Flags & syscall.O_ACCMODE)
-	toWrite := access != syscall.O_RDONLY
-	if f.readOnly && toWrite {
+	if f.readOnly && access != syscall.O_RDONLY {
 		return fuse.EROFS
 	}
-	out.OpenFlags = fuse.FOPEN_NOFLUSH | fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES
+	out.OpenFlags = fuse.FOPEN_NOFLUSH | fuse.FOPEN_KEEP_CACHE
 	out.Fh = in.Unique &^ resent
-	if toWrite {
-		if status := f.turns.begin(in.Unique); !status.Ok() {
-			return status
-		}
-	}
 	status := f.addHandle(out.Fh, userOf(in.Pid), access)
-	if status.Ok() && toWrite {
-		f.turns.await()
-	}
 	if status.Ok() {
 		status = f.node.do(in.Unique, func(*nbd.Client) error { return nil })
 	}
@@ -143,14 +95,8 @@ func (f *file) addHandle(id uint64, opener user, access uint8) fuse.Status {
 }
 
 func (f *file) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
-	couldWrite := f.handles.mayWrite()
-	removed := f.handles.release(in.Fh)
-	if removed {
+	if f.handles.release(in.Fh) {
 		f.node.countOpens(-1)
-		go f.pages.giveUpIfClosed()
-	}
-	if removed && couldWrite {
-		go f.turns.end()
 	}
 }
 
@@ -180,23 +126,44 @@ func (f *file) within(off, length uint64) int64 {
 }
 
 func (f *file) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
+	if readsDirectly(in) && !isAligned(in.Offset, in.Size) {
+		return nil, fuse.EINVAL
+	}
 	p := buffer[:f.within(in.Offset, uint64(in.Size))]
-	return fuse.ReadResultData(p), f.node.do(in.Unique, func(c *nbd.Client) error {
-		if fillsPage(in) {
-			if err := f.pages.cover(); err != nil {
-				return err
-			}
-		}
-		return c.ReadAt(p, int64(in.Offset))
-	})
+	return fuse.ReadResultData(p), f.node.do(in.Unique, func(c *nbd.Client) error { return c.ReadAt(p, int64(in.Offset)) })
 }
 
-func (f *file) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (_ uint32, result fuse.Status) {
-	defer func() {
-		if writesBack(in) && !result.Ok() { // the page has bytes that the disk lacks
-			f.pages.giveUp()
+const sector = 512
+
+// isAligned reports whether O_DIRECT may use a range. QEMU finds the size of a file's sectors by what it refuses, and else assumes 4096.
+func isAligned(off uint64, length uint32) bool { return (off|uint64(length))%sector == 0 }
+
+// Lseek finds holes. It may take any range for data, and does so where the node cannot know or does not say.
+func (f *file) Lseek(_ <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
+	if in.Offset >= uint64(f.size) {
+		return fuse.Status(syscall.ENXIO)
+	}
+	hole, found := in.Whence == unix.SEEK_HOLE, int64(in.Offset)
+	if hole {
+		found = f.size
+	}
+	status := f.node.do(in.Unique, func(*nbd.Client) error { return nil })
+	if status.Ok() && !f.handles.mayHaveStores() {
+		if exact, err := f.seek(int64(in.Offset), hole); err == nil {
+			found = exact
 		}
-	}()
+	}
+	if !hole && found == f.size {
+		return fuse.Status(syscall.ENXIO)
+	}
+	out.Offset = uint64(found)
+	return status
+}
+
+func (f *file) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	if writesDirectly(in) && !isAligned(in.Offset, in.Size) {
+		return 0, fuse.EINVAL
+	}
 	p := data[:f.within(in.Offset, uint64(len(data)))]
 	if len(p) == 0 {
 		return 0, fuse.Status(syscall.ENOSPC)
@@ -211,8 +178,8 @@ func (f *file) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (_ uint32
 	return uint32(len(p)), f.node.do(in.Unique, func(c *nbd.Client) error { return write(c, p, int64(in.Offset)) })
 }
 
-// isDurable reports whether a write needs FUA. The kernel sends no fsync after a write that passes the page cache by.
-func isDurable(in *fuse.WriteIn) bool { return in.Flags&syscall.O_DSYNC != 0 }
+// isDurable reports whether a write needs FUA. The kernel sends no fsync after an asynchronous direct write.
+func isDurable(in *fuse.WriteIn) bool { return in.Flags&syscall.O_DSYNC != 0 && writesDirectly(in) }
 
 func (f *file) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	return f.node.do(in.Unique, (*nbd.Client).Flush)
@@ -230,5 +197,6 @@ func (f *file) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	if status := f.claim(in.Fh, in.Pid, false); !status.Ok() {
 		return status
 	}
+	defer f.attributes.touch()
 	return f.node.do(in.Unique, func(c *nbd.Client) error { return c.Zero(int64(in.Offset), length) })
 }

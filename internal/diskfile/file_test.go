@@ -69,7 +69,7 @@ func playNode(t *testing.T, fatal ...request) (socket string, ofClient, ofPipeli
 }
 
 func relayOn(t *testing.T, f File, device int) *relay {
-	return must.Get(newRelay(t.Context(), mounted{f, os.NewFile(uintptr(device), "device"), must.Get(newTable()), must.Get(newTable()), ""}, nil, nil))
+	return must.Get(newRelay(t.Context(), mounted{f, os.NewFile(uintptr(device), "device"), must.Get(newTable()), must.Get(newTable()), nil}, nil, nil))
 }
 
 func TestARequestOutlivesThePipeline(t *testing.T) {
@@ -94,7 +94,7 @@ func TestARequestOutlivesThePipeline(t *testing.T) {
 		return fuse.InHeader{Opcode: operation, Unique: 7, NodeId: fuse.FUSE_ROOT_ID}
 	}
 	write := func(flags uint32) {
-		if got := call(bytesOf(&fuse.WriteIn{InHeader: header(opWrite), Fh: 7, Size: 512, Flags: flags}), make([]byte, 512)); got.Size != 512 {
+		if got := call(bytesOf(&fuse.WriteIn{InHeader: header(opWrite), Fh: 7, Size: 512, Flags: flags, WriteFlags: fuse.WRITE_LOCKOWNER}), make([]byte, 512)); got.Size != 512 {
 			t.Errorf("%d bytes were written", got.Size)
 		}
 	}
@@ -115,21 +115,21 @@ func TestEveryWayToSyncReachesTheNode(t *testing.T) {
 	t.Parallel()
 	socket, seen, _ := playNode(t)
 	node := newConnection(t.Context(), File{Socket: socket, DelaySeconds: 60}, new(relay).setPipeline)
-	go node.maintain(t.Context(), false, nil)
-	f := newFile(File{Size: 4096}, node, &handles{table: must.Get(newTable())}, nil)
+	go node.maintain(t.Context(), false, nil, func() {})
+	f := &file{size: 4096, node: node, handles: &handles{table: must.Get(newTable())}}
 
 	var first, second fuse.OpenOut
 	f.Open(nil, &fuse.OpenIn{InHeader: fuse.InHeader{Unique: 1}, Flags: syscall.O_RDWR}, &first)
 	f.Open(nil, &fuse.OpenIn{InHeader: fuse.InHeader{Unique: 2}, Flags: syscall.O_RDWR | syscall.O_DIRECT}, &second)
-	if first.OpenFlags != second.OpenFlags || first.OpenFlags&fuse.FOPEN_DIRECT_IO == 0 {
-		t.Errorf("both handles should be uncached, but are %+v and %+v", first, second)
+	if first.OpenFlags != second.OpenFlags || first.OpenFlags&(fuse.FOPEN_DIRECT_IO|fuse.FOPEN_KEEP_CACHE) != fuse.FOPEN_KEEP_CACHE {
+		t.Errorf("both handles should keep and use the cache, but are %+v and %+v", first, second)
 	}
 	for _, flags := range []uint32{0, syscall.O_DSYNC} {
-		if n, status := f.Write(nil, &fuse.WriteIn{Fh: first.Fh, Offset: 4000, Flags: flags}, make([]byte, 512)); n != 96 || !status.Ok() {
+		if n, status := f.Write(nil, &fuse.WriteIn{Fh: first.Fh, Offset: 3584, Size: 1024, Flags: flags, WriteFlags: fuse.WRITE_LOCKOWNER}, make([]byte, 1024)); n != 512 || !status.Ok() {
 			t.Fatalf("a write over the end gave %d, %v", n, status)
 		}
 	}
-	f.Write(nil, &fuse.WriteIn{Fh: second.Fh, Flags: syscall.O_DSYNC | syscall.O_DIRECT}, make([]byte, 512))
+	f.Write(nil, &fuse.WriteIn{Fh: second.Fh, Flags: syscall.O_DSYNC | syscall.O_DIRECT, WriteFlags: fuse.WRITE_LOCKOWNER}, make([]byte, 512))
 	if status := f.Fsync(nil, new(fuse.FsyncIn)); !status.Ok() || len(seen) != 4 {
 		t.Fatalf("fsync gave %v, after %d requests", status, len(seen))
 	}

@@ -58,8 +58,8 @@ type handle struct {
 	_      [13]byte
 }
 
-// holds reports whether it is one of the writer's.
-func (h handle) holds() bool { return h.ID != 0 && (h.Wrote || h.Saw == h.Opener) }
+// holds reports whether the writer can write through it.
+func (h handle) holds() bool { return h.Access != syscall.O_RDONLY && (h.Wrote || h.Saw == h.Opener) }
 
 // handles lets one process at a time write to a file. As on a socket, a handle that was open while another wrote never writes.
 type handles struct {
@@ -196,10 +196,10 @@ func (all *handles) claim(id uint64, caller user) error {
 	return all.set(own, h)
 }
 
-var errMixed = errors.New("a mapping of this file was changed while several processes had it open for reading and writing")
+var errMixed = errors.New("a mapping of this file was changed while several processes had it open for writing")
 
-// checkStores refuses a mapped page that several processes could have stored to. All mappings share their pages, and the kernel says
-// neither who has one nor who has stored. It writes a mapping's pages back before it releases the handle, so each such process is still listed.
+// checkStores refuses a mapped page that several processes could have changed. All mappings and buffered writes share the file's pages, and the kernel
+// says neither who has a mapping nor who has stored. It writes a mapping's pages back before it releases the handle, so each such process is still listed.
 func (all *handles) checkStores(id uint64) error {
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -207,7 +207,7 @@ func (all *handles) checkStores(id uint64) error {
 	if own < 0 {
 		return os.ErrClosed
 	}
-	mayStore := func(h handle) bool { return h.Access == syscall.O_RDWR }
+	mayStore := func(h handle) bool { return h.Access != syscall.O_RDONLY }
 	if !slices.ContainsFunc(all.rows, func(h handle) bool { return mayStore(h) && (h.Mixed || h.Opener != all.rows[own].Opener) }) {
 		return nil
 	}
@@ -221,15 +221,9 @@ func (all *handles) checkStores(id uint64) error {
 	return err
 }
 
-// mayWrite reports whether any handle can write, or is one of the writer's.
-func (all *handles) mayWrite() bool {
+// mayHaveStores reports whether a mapping may have bytes that the disk has yet to get.
+func (all *handles) mayHaveStores() bool {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	return slices.ContainsFunc(all.rows, func(h handle) bool { return h.Access != syscall.O_RDONLY || h.holds() })
-}
-
-func (all *handles) anyOpen() bool {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	return slices.ContainsFunc(all.rows, func(h handle) bool { return h.ID != 0 })
+	return slices.ContainsFunc(all.rows, func(h handle) bool { return h.Access == syscall.O_RDWR })
 }

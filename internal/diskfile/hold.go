@@ -18,22 +18,18 @@ import (
 // mounted is a file with the descriptors that its servers inherit.
 type mounted struct {
 	File
-	device  *os.File // of /dev/fuse; the mount works for as long as any process has it open
-	handles *os.File
-	access  *os.File // in memory: the file's mode and owner, once they have been changed
-	number  string   // the mount's device, as MAJOR:MINOR; "" if unknown
+	device     *os.File // of /dev/fuse; the mount works for as long as any process has it open
+	handles    *os.File
+	attributes *os.File // in memory: the file's mode, owner and times
+	point      *os.File // the mount point under the file
 }
 
-// numberVariable gives a server the number of its nth file, whose path may by then have another mount.
-func numberVariable(n int) string { return fmt.Sprint("DEVICE_", n) }
-
-func firstDescriptor(n int) int { return 3 + 3*n }
+func firstDescriptor(n int) int { return 3 + 4*n }
 
 // handOver lets a process inherit the files.
 func handOver(cmd *exec.Cmd, all []mounted) *exec.Cmd {
-	for n, m := range all {
-		cmd.ExtraFiles = append(cmd.ExtraFiles, m.device, m.handles, m.access)
-		cmd.Env = append(cmd.Environ(), numberVariable(n)+"="+m.number)
+	for _, m := range all {
+		cmd.ExtraFiles = append(cmd.ExtraFiles, m.device, m.handles, m.attributes, m.point)
 	}
 	return cmd
 }
@@ -41,17 +37,20 @@ func handOver(cmd *exec.Cmd, all []mounted) *exec.Cmd {
 // inherited returns this process's nth file.
 func inherited(f File, n int) mounted {
 	first := uintptr(firstDescriptor(n))
-	syscall.CloseOnExec(int(first)) // see pages.drop
-	return mounted{f, os.NewFile(first, "/dev/fuse"), os.NewFile(first+1, "handles"), os.NewFile(first+2, "access"), os.Getenv(numberVariable(n))}
+	for fd := firstDescriptor(n); fd < firstDescriptor(n+1); fd++ {
+		syscall.CloseOnExec(fd) // a dropper gets only its own file
+	}
+	return mounted{f, os.NewFile(first, "/dev/fuse"), os.NewFile(first+1, "handles"), os.NewFile(first+2, "attributes"), os.NewFile(first+3, "mount point")}
 }
 
 // Go's runtime exits with crashed. Two crashes within crashesApart may come of one request, which would end every successor too.
 const crashed, crashesApart = 2, 10 * time.Second
 
-// Hold mounts a VM's files, all or none, and calls ready. It keeps a server running, which is a process that calls Serve with the same files.
+// hold mounts a VM's files, all or none, announces the writable ones, and calls ready. Nobody can open them before a server runs.
+// It keeps a server running, which is a process that calls Serve with the same files.
 // It removes them when ctx ends, or if a server fails and no other can take over.
 // In a process that Serve has started, it takes over that server's files in place of mounting them.
-func Hold(ctx context.Context, files []File, server func() *exec.Cmd, ready func()) (err error) {
+func hold(ctx context.Context, files []File, announce func(context.Context, mounted) error, server func() *exec.Cmd, ready func()) (err error) {
 	var all []mounted
 	defer func() { err = errors.Join(err, removeAll(ctx, all)) }()
 	if os.Getenv(successorVariable) != "" {
@@ -66,6 +65,11 @@ func Hold(ctx context.Context, files []File, server func() *exec.Cmd, ready func
 			return err
 		}
 		all = append(all, m)
+		if !f.ReadOnly {
+			if err := announce(ctx, m); err != nil {
+				return err
+			}
+		}
 	}
 	var lastCrash time.Time
 	for {
@@ -114,21 +118,22 @@ func (f File) mount() (mounted, error) {
 	if err != nil {
 		return mounted{}, err
 	}
-	access, err := newTable()
+	attributes, err := newTable()
 	if err != nil {
 		return mounted{}, err
 	}
 	if err := vacate(f.Path, f.Socket); err != nil {
 		return mounted{}, err
 	}
-	if err := makeMountPoint(f.Path, f.Socket); err != nil {
+	point, err := makeMountPoint(f.Path, f.Socket)
+	if err != nil {
 		return mounted{}, err
 	}
-	device, err := f.mountFUSE()
+	device, err := f.mountFUSE(point)
 	if err != nil {
 		return mounted{}, errors.Join(fmt.Errorf("mounting %s: %w", f.Path, err), vacate(f.Path, f.Socket))
 	}
-	return mounted{f, os.NewFile(uintptr(device), "/dev/fuse"), table, access, deviceAt(f.Path)}, nil
+	return mounted{f, os.NewFile(uintptr(device), "/dev/fuse"), table, attributes, point}, nil
 }
 
 func newTable() (*os.File, error) {

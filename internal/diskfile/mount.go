@@ -46,13 +46,14 @@ var allowsOthers = lazy.Regexp(`(?m)^\s*user_allow_other\b`)
 func isShared(uid, gid int) bool { return gid >= 0 || uid >= 0 && uid != os.Geteuid() }
 
 // mountFUSE returns the descriptor on which the kernel sends the file's requests. go-fuse can mount too, but keeps that to itself.
-func (f File) mountFUSE() (device int, err error) {
+func (f File) mountFUSE(point *os.File) (device int, err error) {
 	options := fmt.Sprint("default_permissions,max_read=", maxWrite)
 	if os.Geteuid() == 0 || isShared(f.UID, f.GID) {
 		options += ",allow_other"
 	}
 	if os.Geteuid() != 0 {
 		source := strings.NewReplacer(`\`, `\\`, `,`, `\,`).Replace(f.Socket)
+		defer point.Chmod(lockedMode) //nolint:errcheck // isWritten still shows a write
 		return fusermount(f.Path, options+",subtype="+fileSystem+",fsname="+source)
 	}
 	device, err = unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
@@ -60,7 +61,8 @@ func (f File) mountFUSE() (device int, err error) {
 		return 0, err
 	}
 	options += fmt.Sprintf(",fd=%d,rootmode=%o,user_id=0,group_id=%d", device, unix.S_IFREG, os.Getegid())
-	if err := unix.Mount(f.Socket, f.Path, "fuse."+fileSystem, unix.MS_NOSUID|unix.MS_NODEV, options); err != nil {
+	onLink := fmt.Sprint("/proc/self/fd/", point.Fd()) // the path itself would be followed
+	if err := unix.Mount(f.Socket, onLink, "fuse."+fileSystem, unix.MS_NOSUID|unix.MS_NODEV, options); err != nil {
 		return 0, errors.Join(err, unix.Close(device))
 	}
 	return device, nil

@@ -3,11 +3,11 @@ package diskfile
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"os"
 	"slices"
 	"time"
 
-	"swarmboot/internal/node/clients"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/retry"
 )
@@ -35,7 +35,7 @@ func (c *nodeClient) Fate(ctx context.Context) Fate {
 		return c.fateWithoutNode()
 	case disk != nil && disk.Refused != "":
 		return Refused
-	case disk == nil || disk.Socket != c.Files[0].Socket:
+	case !slices.Contains(SocketsOf(disk), c.Files[0].Socket):
 		return Gone
 	}
 	return Away
@@ -62,25 +62,17 @@ func (c *nodeClient) NoteRefusal(ctx context.Context, cause error) {
 	c.patiently(ctx, func(ctx context.Context) error { _, err := c.node().FileFailed(ctx, failure); return err })
 }
 
-// Lease implements Node.
-func (c *nodeClient) Lease(ctx context.Context, l nodeapi.Lease) (<-chan struct{}, error) {
-	l.VM = c.VM
-	return c.node().Lease(ctx, l)
+// Seek implements Node.
+func (c *nodeClient) Seek(ctx context.Context, socket string, from int64, hole bool) (int64, error) {
+	return c.node().Seek(ctx, nodeapi.Seek{VM: c.VM, Socket: socket, From: from, Hole: hole})
 }
 
-// Release implements Node.
-func (c *nodeClient) Release(ctx context.Context, l nodeapi.Lease) error {
-	l.VM = c.VM
-	_, err := c.node().Release(ctx, l)
-	return unlessUnknown(err)
-}
-
-// Resign implements Node. It soon gives up, since an opener cannot be killed meanwhile.
-func (c *nodeClient) Resign(ctx context.Context, socket string) error {
-	ctx, cancel := context.WithTimeout(ctx, 3*clients.PartingTime)
-	defer cancel()
-	_, err := c.node().Resign(ctx, nodeapi.Resign{VM: c.VM, Socket: socket})
-	return unlessUnknown(err)
+// announce makes a new file its disk's only writer.
+func (c *nodeClient) announce(ctx context.Context, m mounted) error {
+	_, err := nodeapi.OverRestart(ctx, slog.New(slog.DiscardHandler), time.Time{}, func() (struct{}, error) {
+		return c.node().Mount(ctx, nodeapi.Mount{VM: c.VM, Socket: m.Socket, Path: m.Path, Device: deviceAt(m.Path)})
+	})
+	return err
 }
 
 // TooOld implements Node. It waits for the node only on a guest's behalf, since the server asks again for itself.
@@ -92,22 +84,6 @@ func (c *nodeClient) TooOld(ctx context.Context, since uint64) bool {
 			return err == nil && tooOld
 		}
 	}
-}
-
-func unlessUnknown(err error) error {
-	if errors.Is(err, nodeapi.UnknownCall) {
-		return nil
-	}
-	return err
-}
-
-// Whole implements Node.
-func (c *nodeClient) Whole(ctx context.Context) bool {
-	var disk *nodeapi.Disk
-	c.patiently(ctx, func(ctx context.Context) (err error) { disk, err = c.node().Disk(ctx, c.VM); return err })
-	return disk != nil && disk.Socket == c.Files[0].Socket && !slices.ContainsFunc(disk.Trouble, func(t nodeapi.Trouble) bool {
-		return t.Kind == nodeapi.FailedWrites || t.Kind == nodeapi.Unknown
-	})
 }
 
 // patiently repeats a call while the node is down, for as long as a guest would wait.

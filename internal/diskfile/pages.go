@@ -1,164 +1,126 @@
 package diskfile
 
 import (
-	"cmp"
 	"context"
-	"fmt"
+	"io"
 	"os"
 	"os/exec"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"github.com/moby/sys/mountinfo"
-	"golang.org/x/sys/unix"
-
-	"swarmboot/internal/node/nodeapi"
-	"swarmboot/internal/platform/retry"
 )
 
-// pages keeps what the kernel has cached of a file true to the disk. Mappings, sendfile and splice use that cache whatever the server asks for.
-// A page is filled only under a lease, and all are dropped before that is released.
+// pages are what the kernel has cached of a file. The kernel keeps them true to the disk, except in three cases, in which they are dropped:
+//
+//   - A page is read while an asynchronous direct write to it is under way. Linux 6.1 and 6.12 drop pages only before such a write.
+//   - A buffered write or a write-back has failed, so the page has bytes that the disk lacks.
+//   - The disk may have been restored from a copy while the file was closed.
 type pages struct {
-	socket  string
-	mount   uint64
-	device  string
-	handles *handles
-	lease   func(nodeapi.Lease) (recalled <-chan struct{}, hangUp func(), _ error)
-	due     chan struct{} // asks settle for a round
+	device *os.File
+	// exist is set before the node gets any request that fills a page. A guest that uses only O_DIRECT never sets it, and needs no drop.
+	exist atomic.Bool
 
-	mu     sync.Mutex
-	number int64  // of the last lease
-	hangUp func() // on the lease under which pages are filled, or nil
+	mu      sync.Mutex
+	dropper *dropper // nil until it is needed
 }
 
-// fillsPage tells a read for the cache from a program's own, which names its owner.
-func fillsPage(in *fuse.ReadIn) bool { return in.ReadFlags&fuse.READ_LOCKOWNER == 0 }
+// The kernel names a lock's owner only in the requests that pass its cache by.
+func readsDirectly(in *fuse.ReadIn) bool   { return in.ReadFlags&fuse.READ_LOCKOWNER != 0 }
+func writesDirectly(in *fuse.WriteIn) bool { return in.WriteFlags&fuse.WRITE_LOCKOWNER != 0 }
 
 // writesBack tells the write of a mapped page from a program's own.
 func writesBack(in *fuse.WriteIn) bool { return in.WriteFlags&fuse.WRITE_CACHE != 0 }
 
-// next names a lease. Its number is the host's uptime, which also rises from one server to the next. It needs p.mu.
-func (p *pages) next() nodeapi.Lease {
-	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // every kernel has this clock
-	p.number = max(p.number+1, now.Nano())
-	return nodeapi.Lease{Socket: p.socket, Mount: p.mount, Device: p.device, Number: p.number}
+// dropNotice has the kernel drop a range's pages. A length of 0 stands for all of them.
+type dropNotice struct {
+	fuse.OutHeader
+	fuse.NotifyInvalInodeOut
 }
 
-// cover comes before each read for the cache.
-func (p *pages) cover() error {
+func newDropNotice(off, length uint64) []byte {
+	const notifyInvalidate = 2
+	return bytesOf(&dropNotice{
+		fuse.OutHeader{Length: uint32(unsafe.Sizeof(dropNotice{})), Status: notifyInvalidate},
+		fuse.NotifyInvalInodeOut{Ino: fuse.FUSE_ROOT_ID, Off: int64(off), Length: int64(length)},
+	})
+}
+
+// dropUnused drops all pages of a file that nobody has open. That cannot wait, since none is being read or written.
+func (p *pages) dropUnused() {
+	if p.exist.Swap(false) {
+		_, _ = p.device.Write(newDropNotice(0, 0)) // it fails only once the file has gone
+	}
+}
+
+// drop returns once the pages of a range have gone, whatever becomes of the processes that it needs.
+func (p *pages) drop(off, length uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.hangUp != nil {
-		return nil
-	}
-	recalled, hangUp, err := p.lease(p.next())
-	if err != nil {
-		hangUp()
-		p.giveUp() // the node may have granted it all the same
-		return err
-	}
-	retired := make(chan struct{})
-	p.hangUp = func() { close(retired); hangUp() }
-	go func() {
-		select {
-		case <-recalled:
-			p.giveUp()
-		case <-retired:
+	for ; ; time.Sleep(watchEvery) {
+		if p.dropper == nil {
+			p.dropper, _ = startDropper(p.device) // the next round tries again
 		}
-	}()
-	return nil
-}
-
-// retire fills no more pages under the present lease, which stays in force until a release. It needs p.mu.
-func (p *pages) retire() {
-	if p.hangUp != nil {
-		p.hangUp()
-		p.hangUp = nil
-	}
-}
-
-// giveUp has the pages dropped, and the leases released. It never waits.
-func (p *pages) giveUp() {
-	select {
-	case p.due <- struct{}{}:
-	default:
-	}
-}
-
-func (p *pages) giveUpIfClosed() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.hangUp != nil && p.isClosed() {
-		p.giveUp()
-	}
-}
-
-// isClosed reports whether the pages need no drop, since the next open does that.
-func (p *pages) isClosed() bool { return !p.handles.anyOpen() }
-
-// releaseEvery is how often the last release is repeated, since a copy of the node's folder can bring its leases back.
-const releaseEvery = 2 * time.Second
-
-// settle does what giveUp asks for, and repeats it until it succeeds.
-// A read that a retired lease has covered has its page locked, so the kernel waits for it and drops it too.
-func (p *pages) settle(ctx context.Context, node Node) {
-	var last nodeapi.Lease
-	var repeat <-chan time.Time
-	for {
-		select {
-		case <-p.due:
-		case <-repeat:
-			_ = node.Release(ctx, last) // the next one tries again
-			continue
-		case <-ctx.Done():
+		if p.dropper != nil && p.dropper.pass(newDropNotice(off, length)) == nil {
 			return
 		}
-		p.mu.Lock()
-		p.retire()
-		last, repeat = p.next(), time.Tick(releaseEvery)
-		p.mu.Unlock()
-		for !p.isClosed() && p.drop() != nil {
-			if !retry.Sleep(ctx, watchEvery) {
-				return
-			}
-		}
-		for again := true; again; {
-			again = node.Release(ctx, last) != nil && retry.Sleep(ctx, watchEvery)
-		}
+		p.dropper = nil
 	}
+}
+
+// dropper is a process that passes notices to the kernel, and ends with the server. The kernel makes it wait, unkillably, for the
+// server's answer to any read of the range. A thread of the server would wait for ever if the server was killed, and keep its successor out.
+type dropper struct {
+	process *exec.Cmd
+	notices io.Writer
+	done    io.Reader // gives a byte for each notice
 }
 
 const dropperName = "drop-pages"
 
-// drop has another process open the file, which empties its cache. That waits, unkillably, for this server's answers. A thread of the
-// server, or any process that had the FUSE connection open, would therefore wait for ever if the server was killed.
-func (p *pages) drop() error {
-	all, err := mounts()
-	own := slices.IndexFunc(all, func(mount *mountinfo.Info) bool { return deviceOf(mount) == p.device }) // the disk may have other files
-	if own < 0 {
-		return cmp.Or(err, os.ErrNotExist)
+func startDropper(device *os.File) (_ *dropper, err error) {
+	d := &dropper{process: exec.CommandContext(context.Background(), "/proc/self/exe")}
+	d.process.Args, d.process.Env, d.process.ExtraFiles = []string{dropperName}, []string{"GOMAXPROCS=1"}, []*os.File{device}
+	d.notices, err = d.process.StdinPipe()
+	if err != nil {
+		return nil, err
 	}
-	dropper := exec.CommandContext(context.Background(), "/proc/self/exe")
-	dropper.Args = []string{dropperName} // as an argument, the path would look like a guest's
-	dropper.Env = []string{"FILE=" + all[own].Mountpoint, "DEVICE=" + p.device, "GOMAXPROCS=1"}
-	return dropper.Run()
+	d.done, err = d.process.StdoutPipe()
+	if err != nil {
+		return nil, err
+	}
+	if err := d.process.Start(); err != nil {
+		return nil, err
+	}
+	return d, nil
+}
+
+// pass fails only if the dropper has ended.
+func (d *dropper) pass(notice []byte) error {
+	_, err := d.notices.Write(notice)
+	if err == nil {
+		_, err = d.done.Read(make([]byte, 1))
+	}
+	if err != nil {
+		_ = d.process.Wait() // it was killed
+	}
+	return err
 }
 
 // Any program that can serve files can be their dropper, which then skips the rest of the program's start-up.
 func init() {
-	if len(os.Args) == 1 && os.Args[0] == dropperName {
-		var opened syscall.Stat_t
-		file, err := syscall.Open(os.Getenv("FILE"), syscall.O_RDONLY|syscall.O_NONBLOCK, 0) // see drop
-		if err != nil || syscall.Fstat(file, &opened) != nil {
-			syscall.Exit(1)
+	if len(os.Args) != 1 || os.Args[0] != dropperName {
+		return
+	}
+	takeName(dropperName)
+	for notice := bytesOf(new(dropNotice)); ; {
+		if _, err := io.ReadFull(os.Stdin, notice); err != nil {
+			syscall.Exit(0)
 		}
-		if fmt.Sprint(unix.Major(opened.Dev), ":", unix.Minor(opened.Dev)) != os.Getenv("DEVICE") { // another mount covers the path
-			syscall.Exit(1)
-		}
-		syscall.Exit(0)
+		_, _ = syscall.Write(firstDescriptor(0), notice) // it fails only once the file has gone
+		_, _ = os.Stdout.Write(notice[:1])               // the next read shows that the server has gone
 	}
 }

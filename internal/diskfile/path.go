@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 
@@ -64,18 +63,14 @@ func socketAt(path string) (string, error) {
 	if socket, err := mountedAt(path); socket != "" || err != nil {
 		return socket, err
 	}
-	var file syscall.Stat_t
-	err := syscall.Lstat(path, &file)
+	err := syscall.Lstat(path, new(syscall.Stat_t))
 	if errors.Is(err, fs.ErrNotExist) {
 		return "", nil
 	} else if err != nil {
 		return "", fmt.Errorf("%s: %w", path, err)
 	}
-	if file.Mode == syscall.S_IFREG|mountPointMode && file.Size <= maxMountPoint {
-		text, err := os.ReadFile(path)
-		if socket, found := strings.CutPrefix(string(text), mountPointText); err == nil && (found || len(text) == 0) { // a crash may empty it
-			return socket, nil
-		}
+	if socket, found := readMountPoint(path); found {
+		return socket, nil
 	}
 	target, _ := os.Readlink(path) // anything else has none
 	if filepath.Base(filepath.Dir(target)) == "nbd" && slices.ContainsFunc(socketSuffixes, func(suffix string) bool {
@@ -85,34 +80,6 @@ func socketAt(path string) (string, error) {
 		return target, nil
 	}
 	return "", fmt.Errorf("%s exists, and is not a disk's: remove it, or choose another path", path)
-}
-
-// A mount point is what shows after a restart of the host, and in another mount namespace. So it names its disk's socket,
-// and has the sticky bit, which no file of a user's has.
-const (
-	mountPointMode = syscall.S_ISVTX | 0o600
-	mountPointText = "This disk is not mounted here. Its socket is "
-	maxMountPoint  = 511 // less than any disk
-)
-
-func makeMountPoint(path, socket string) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, fs.ModeSticky|0o600)
-	if err != nil {
-		return err
-	}
-	_, _ = file.WriteString(mountPointText + socket) // on a full device it stays empty, and the mount alone guards the path
-	return file.Close()
-}
-
-// FileOf returns where one of these sockets' disks is mounted, or "".
-func FileOf(sockets ...string) (string, error) {
-	all, err := mounts()
-	for _, mount := range all {
-		if slices.Contains(sockets, mount.Source) {
-			return mount.Mountpoint, nil
-		}
-	}
-	return "", err
 }
 
 func mounts() ([]*mountinfo.Info, error) {
@@ -132,14 +99,12 @@ func mountedAt(path string) (string, error) {
 
 // deviceAt returns the device of the file that is mounted at a path, or "". It needs no server.
 func deviceAt(path string) string {
-	all, _ := mounts() // without its number, a file's leases last until they are released
+	all, _ := mounts() // the node does without the number
 	if i := slices.IndexFunc(all, func(mount *mountinfo.Info) bool { return mount.Mountpoint == path }); i >= 0 {
-		return deviceOf(all[i])
+		return fmt.Sprint(all[i].Major, ":", all[i].Minor)
 	}
 	return ""
 }
-
-func deviceOf(mount *mountinfo.Info) string { return fmt.Sprint(mount.Major, ":", mount.Minor) }
 
 // isGone holds only on evidence. A node leaves its sockets' files while it is down.
 func isGone(socket string) bool {
@@ -225,9 +190,8 @@ func isLeftOver(path string) bool {
 	if socket, err := mountedAt(path); socket != "" || err != nil {
 		return false
 	}
-	file, missing := os.Lstat(path)
-	socket, foreign := socketAt(path)
-	return missing == nil && foreign == nil && file.Mode().IsRegular() && isGone(socket)
+	socket, found := readMountPoint(path)
+	return found && isGone(socket)
 }
 
 // removeFile spares a path that has passed to another disk.

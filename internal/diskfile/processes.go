@@ -36,15 +36,16 @@ func takeName(verb string) {
 	_ = os.WriteFile("/proc/self/comm", []byte(verb), 0) // the node then counts it as an ordinary client
 }
 
-// RunHolder is the whole life of the process that Mounts.Start starts.
-func RunHolder(ctx context.Context, files []File) error {
+// RunHolder is the whole life of the process that Mounts.Serve starts.
+func RunHolder(ctx context.Context, data, vm string, files []File) error {
 	takeName(holderVerb)
 	null, err := os.OpenFile(os.DevNull, os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
 	defer null.Close()
-	return Hold(ctx, files, func() *exec.Cmd { return fileProcess(serverVerb, os.Args[2:]...) }, func() {
+	node := &nodeClient{Data: data, VM: vm}
+	return hold(ctx, files, node.announce, func() *exec.Cmd { return fileProcess(serverVerb, os.Args[2:]...) }, func() {
 		fmt.Print(filesReady)
 		_, _ = syscall.Dup3(int(null.Fd()), 1, 0), syscall.Dup3(int(null.Fd()), 2, 0) // all three are open
 	})

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 	"sync"
 	"unsafe"
 
@@ -14,12 +13,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"swarmboot/internal/disk/nbd"
-	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/retry"
 )
 
 // The kernel's numbers for the requests that a relay tells apart.
-const opOpen, opRead, opWrite, opFsync, opInterrupt, opFallocate = 14, 15, 16, 20, 36, 43
+const opOpen, opRead, opWrite, opRelease, opFsync, opInterrupt, opFallocate = 14, 15, 16, 18, 20, 36, 43
 
 const (
 	maxWrite = 1 << 20
@@ -36,11 +34,13 @@ var buffers = sync.Pool{New: func() any { return new(buffer) }}
 // and so wakes nobody else. Every other request gets a goroutine, in which the file may wait for the node.
 // So does each that the pipeline has not answered when it ends. See journal/disk-at-a-path.md.
 type relay struct {
-	device   int     // of /dev/fuse; it never blocks, and stays open until the process ends
-	file     mounted // keeps the device open
-	node     *connection
-	handles  *handles
-	protocol *fuse.ProtocolServer
+	device     int     // of /dev/fuse; it never blocks, and stays open until the process ends
+	file       mounted // keeps the device open
+	node       *connection
+	handles    *handles
+	attributes *attributes
+	pages      *pages
+	protocol   *fuse.ProtocolServer
 
 	mu       sync.Mutex
 	pipeline *nbd.Pipeline     // nil unless connected
@@ -53,36 +53,32 @@ func newRelay(ctx context.Context, m mounted, node Node, giveUp func()) (*relay,
 	if err != nil {
 		return nil, err
 	}
-	r := &relay{device: int(m.device.Fd()), file: m, handles: handles}
-	r.node = newConnection(ctx, m.File, r.setPipeline)
-	r.node.countOpens(open)
-	r.node.reclaim = slices.ContainsFunc(handles.rows, handle.holds)
-	root := newFile(m.File, r.node, handles, func(cause error) { node.NoteRefusal(ctx, cause) })
-	var table unix.Stat_t
-	if err := unix.Fstat(int(m.handles.Fd()), &table); err != nil {
+	attributes, err := loadAttributes(m.File, m.attributes)
+	if err != nil {
 		return nil, err
 	}
-	root.turns.resign = func() error { return node.Resign(ctx, m.Socket) }
-	root.pages.mount, root.pages.device = table.Ino, m.number
-	root.pages.lease = func(l nodeapi.Lease) (<-chan struct{}, func(), error) {
-		ctx, hangUp := context.WithCancel(ctx)
-		recalled, err := node.Lease(ctx, l)
-		return recalled, hangUp, err
+	r := &relay{device: int(m.device.Fd()), file: m, handles: handles, attributes: attributes, pages: &pages{device: m.device}}
+	r.pages.exist.Store(len(handles.rows) > 0)
+	r.node = newConnection(ctx, m.File, r.setPipeline)
+	r.node.countOpens(open)
+	root := &file{
+		RawFileSystem: fuse.NewDefaultRawFileSystem(), node: r.node, handles: handles, attributes: attributes, point: m.point, size: m.Size, readOnly: m.ReadOnly,
+		refused: func(cause error) { node.NoteRefusal(ctx, cause) },
+		seek:    func(from int64, hole bool) (int64, error) { return node.Seek(ctx, m.Socket, from, hole) },
 	}
-	go root.pages.settle(ctx, node)
-	root.inheritAttributes(m.access)
 	r.protocol = fuse.NewProtocolServer(root, &fuse.MountOptions{
 		MaxWrite: maxWrite, MaxBackground: 64, DisableXAttrs: true, ExplicitDataCacheControl: true,
-		ExtraCapabilities: fuse.CAP_ASYNC_DIO | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
+		ExtraCapabilities: fuse.CAP_ASYNC_DIO,
 	})
-	go r.node.maintain(ctx, open > 0, func(missedNode bool) {
-		if since := handles.usedSince(); missedNode && !node.Whole(ctx) || since != 0 && node.TooOld(ctx, since) {
+	go r.node.maintain(ctx, open > 0, func() {
+		if since := handles.usedSince(); since != 0 && node.TooOld(ctx, since) {
 			giveUp()
 		}
+	}, func() {
+		if !m.ReadOnly && !r.hasGuest() { // While nobody counted on the disk, its folder may have been replaced by an older copy.
+			r.pages.dropUnused()
+		}
 	})
-	if len(handles.rows) > 0 { // the last server may have left a lease
-		root.pages.giveUp()
-	}
 	go r.releaseKilled(ctx)
 	return r, unix.SetNonblock(r.device, true)
 }
@@ -154,6 +150,10 @@ func (r *relay) take(input *buffer) error {
 	} else if r.pass(input[:length]) {
 		return nil
 	}
+	if headerOf(input[:]).Opcode == opRelease { // It never waits, and a later open must not find the handle.
+		r.serve(input[:length])
+		return nil
+	}
 	request := buffers.Get().(*buffer)
 	copy(request[:], input[:length])
 	go func() {
@@ -170,8 +170,8 @@ func (r *relay) take(input *buffer) error {
 func (r *relay) pass(request []byte) bool {
 	start := unsafe.Pointer(unsafe.SliceData(request))
 	header, read, write := (*fuse.InHeader)(start), (*fuse.ReadIn)(start), (*fuse.WriteIn)(start)
-	fits := func(off uint64, length uint32) bool {
-		return length > 0 && length <= nbd.MaxPipelined && off+uint64(length) <= uint64(r.file.Size)
+	fits := func(off uint64, length uint32, direct bool) bool {
+		return length > 0 && length <= nbd.MaxPipelined && off+uint64(length) <= uint64(r.file.Size) && (!direct || isAligned(off, length))
 	}
 	if header.Opcode == opInterrupt {
 		return true
@@ -180,13 +180,16 @@ func (r *relay) pass(request []byte) bool {
 	if header.Opcode != opWrite || !writesBack(write) {
 		r.node.waiting.begin(header)
 	}
+	if header.Opcode == opRead && !readsDirectly(read) || header.Opcode == opWrite && !writesDirectly(write) {
+		r.pages.exist.Store(true)
+	}
 	_, held := r.node.waiting.state(header.Unique)
 	switch {
 	case r.pipeline == nil || held:
 		return false
-	case header.Opcode == opRead && fits(read.Offset, read.Size) && !fillsPage(read):
+	case header.Opcode == opRead && fits(read.Offset, read.Size, readsDirectly(read)):
 		r.pipeline.QueueRead(header.Unique, read.Offset, read.Size)
-	case header.Opcode == opWrite && fits(write.Offset, write.Size) && r.handles.wrote(write.Fh) && !writesBack(write):
+	case header.Opcode == opWrite && fits(write.Offset, write.Size, writesDirectly(write)) && r.handles.wrote(write.Fh) && !writesBack(write):
 		r.pipeline.QueueWrite(header.Unique, write.Offset, request[unsafe.Sizeof(*write):][:write.Size], isDurable(write))
 	case header.Opcode == opFsync:
 		r.pipeline.QueueFlush(header.Unique)
@@ -199,13 +202,38 @@ func (r *relay) pass(request []byte) bool {
 
 // answer gives the kernel the node's reply. It needs r.mu.
 func (r *relay) answer(id uint64, payload []byte, code nbd.Errno) {
-	request := unsafe.Pointer(unsafe.SliceData(r.passed[id]))
+	request := r.passed[id]
 	delete(r.passed, id)
-	if code == 0 && (*fuse.InHeader)(request).Opcode == opWrite {
-		payload = bytesOf(&fuse.WriteOut{Size: (*fuse.WriteIn)(request).Size})
-	}
 	r.node.waiting.end(id)
-	r.replyWith(id, payload, code)
+	if headerOf(request).Opcode != opWrite {
+		r.replyWith(id, payload, code)
+		return
+	}
+	write := (*fuse.WriteIn)(unsafe.Pointer(headerOf(request)))
+	var written []byte
+	if code == 0 {
+		written = bytesOf(&fuse.WriteOut{Size: write.Size})
+	}
+	r.finishWrite(write, code == 0, func() { r.replyWith(id, written, code) })
+}
+
+func headerOf(request []byte) *fuse.InHeader {
+	return (*fuse.InHeader)(unsafe.Pointer(unsafe.SliceData(request)))
+}
+
+// finishWrite has a write answered, with the file's time and its cached pages up to date. It never waits, and keeps nothing of in.
+func (r *relay) finishWrite(in *fuse.WriteIn, succeeded bool, reply func()) {
+	r.attributes.touch()
+	off, length := in.Offset, uint64(in.Size)
+	switch {
+	case writesDirectly(in) && r.pages.exist.Load():
+		go func() { r.pages.drop(off, length); reply() }()
+	case !writesDirectly(in) && !succeeded: // The writer may have one of the pages locked until the reply.
+		reply()
+		go r.pages.drop(off, length)
+	default:
+		reply()
+	}
 }
 
 func (r *relay) replyWith(id uint64, payload []byte, code nbd.Errno) {
@@ -222,8 +250,14 @@ func bytesOf[T any](value *T) []byte {
 func (r *relay) serve(request []byte) {
 	reply := buffers.Get().(*buffer)
 	defer buffers.Put(reply)
-	defer r.node.waiting.end((*fuse.InHeader)(unsafe.Pointer(unsafe.SliceData(request))).Unique)
-	if length, _ := r.protocol.HandleRequest([][]byte{request}, [][]byte{reply[:]}); length > 0 { // some requests have no reply
+	header := headerOf(request)
+	length, _ := r.protocol.HandleRequest([][]byte{request}, [][]byte{reply[:]})
+	r.node.waiting.end(header.Unique)
+	switch {
+	case header.Opcode == opWrite:
+		short := bytes.Clone(reply[:length])
+		r.finishWrite((*fuse.WriteIn)(unsafe.Pointer(header)), (*fuse.OutHeader)(unsafe.Pointer(reply)).Status == 0, func() { r.reply(short) })
+	case length > 0: // some requests have no reply
 		r.reply(reply[:length])
 	}
 }

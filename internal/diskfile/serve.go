@@ -12,7 +12,6 @@ import (
 	"syscall"
 	"time"
 
-	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -55,22 +54,36 @@ func (f *File) UnmarshalText(text []byte) error {
 
 // Served reports whether a file is mounted, and its server lives.
 func (f File) Served() bool {
-	socket, _ := mountedAt(f.Path) // Serve would meet the error too
-	if socket != f.Socket {
-		return false
+	_, served := f.ask()
+	return served
+}
+
+// ask returns what the file's server reports through file.StatFs. It does so even while the node is away.
+func (f File) ask() (figures syscall.Statfs_t, served bool) {
+	if socket, _ := mountedAt(f.Path); socket != f.Socket { // Serve would meet the error too
+		return figures, false
 	}
-	err := syscall.Statfs(f.Path, new(syscall.Statfs_t))
-	return !errors.Is(err, syscall.ENOTCONN) && !errors.Is(err, syscall.ECONNABORTED)
+	err := syscall.Statfs(f.Path, &figures)
+	return figures, !errors.Is(err, syscall.ENOTCONN) && !errors.Is(err, syscall.ECONNABORTED)
 }
 
-// IsOpen reports whether a process has a file open. Its server knows that even while the node is away.
+// IsOpen reports whether a process has a file open.
 func (f File) IsOpen() bool {
-	var figures syscall.Statfs_t
-	return f.Served() && syscall.Statfs(f.Path, &figures) == nil && figures.Files > 0
+	figures, _ := f.ask()
+	return figures.Files > 0
 }
 
-// Lost reports whether a file has ceased to be served while its disk lasts. A server that ends with its disk does so after the socket has gone.
-func (f File) Lost() bool { return !f.Served() && !isGone(f.Socket) }
+// checkWhole says why the disk may lack writes that were meant for its file.
+func (f File) checkWhole() error {
+	figures, served := f.ask()
+	if !served && !isGone(f.Socket) { // a server that ends with its disk does so after the socket has gone
+		return fmt.Errorf("the file %s was unmounted, or its server ended, while the job ran", f.Path)
+	}
+	if figures.Bfree != figures.Bavail {
+		return fmt.Errorf("the file %s lacks a write: %w", f.Path, errBypassed)
+	}
+	return nil
+}
 
 // Node is what a server asks of the node, beside its disk's requests.
 type Node interface {
@@ -78,16 +91,10 @@ type Node interface {
 	Fate(context.Context) Fate
 	// NoteRefusal returns once the node knows that a write is being refused, or cannot be told.
 	NoteRefusal(ctx context.Context, cause error)
-	// Lease returns a channel that closes once the disk's bytes may be kept no longer.
-	Lease(context.Context, nodeapi.Lease) (recalled <-chan struct{}, _ error)
-	// Release says that the bytes of this lease and all earlier ones are gone.
-	Release(context.Context, nodeapi.Lease) error
-	// Resign says that nobody can write through the file of that socket's disk.
-	Resign(ctx context.Context, socket string) error
+	// Seek returns where the next hole or the next data begins on that socket's disk, or else the disk's size.
+	Seek(ctx context.Context, socket string, from int64, hole bool) (int64, error)
 	// TooOld reports whether the disk's folder is a copy that the node keeps from a guest of that tick, or with 0 from this process.
 	TooOld(ctx context.Context, since uint64) bool
-	// Whole reports whether the node vouches that the disk has every write that it has acknowledged.
-	Whole(context.Context) bool
 }
 
 // Fate says why a disk has no socket.
@@ -100,8 +107,8 @@ const (
 	Gone
 )
 
-// Serve serves the files that this process has inherited from Hold. It removes them when ctx ends, or once their disk has gone.
-// If its holder is killed, it starts another, which is a process that calls Hold with the same files.
+// Serve serves the files that this process has inherited from hold. It removes them when ctx ends, or once their disk has gone.
+// If its holder is killed, it starts another, which is a process that calls hold with the same files.
 func Serve(ctx context.Context, files []File, node Node, holder func() *exec.Cmd) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -122,7 +129,11 @@ func Serve(ctx context.Context, files []File, node Node, holder func() *exec.Cmd
 	}
 	go func() { running.Wait(); cancel() }()
 	go replaceHolder(ctx, all, holder)
+	reportBypass := sync.OnceFunc(func() { go node.NoteRefusal(ctx, errBypassed) })
 	for retry.Sleep(ctx, watchEvery) {
+		if slices.ContainsFunc(all, func(m mounted) bool { return isWritten(m.point) }) {
+			reportBypass()
+		}
 		if !isGone(files[0].Socket) {
 			// The node would admit the next server, which can take over unless a guest counts on the disk as it was.
 			if slices.ContainsFunc(connections, (*connection).isDialling) && node.TooOld(ctx, 0) && !slices.ContainsFunc(relays, (*relay).hasGuest) {

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/moby/sys/mountinfo"
+
 	"swarmboot/internal/disk/nbd"
 	"swarmboot/internal/node/hypervisor"
 	"swarmboot/internal/node/nodeapi"
@@ -32,11 +34,12 @@ func (p Path) IsAmong(arguments []string, disk nodeapi.Disk) bool {
 	})
 }
 
-// LostFile returns one of the VM's files that is no longer served, or "".
-func (p Path) LostFile(disk nodeapi.Disk) string {
+// PathOf returns the path at which any of a VM's disks are mounted, or "".
+func PathOf(disk nodeapi.Disk) Path {
+	all, _ := mounts() // Check meets the error too
 	for _, d := range disk.All() {
-		if (File{Path: p.Of(d.Name), Socket: d.Socket}).Lost() {
-			return p.Of(d.Name)
+		if i := slices.IndexFunc(all, func(mount *mountinfo.Info) bool { return mount.Source == d.Socket }); i >= 0 {
+			return Path(strings.TrimSuffix(all[i].Mountpoint, Path("").Of(d.Name)))
 		}
 	}
 	return ""

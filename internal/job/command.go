@@ -78,14 +78,30 @@ func (c Command) hasPlaceholder() bool { return len(disksOfPlaceholders(c.Args))
 func (c Command) DiskNames() []string { return disksOfPlaceholders(c.Args[:c.Own]) }
 
 // WantsFile reports whether one of the job's own placeholders is {file} or {file:NAME}.
-func (c Command) WantsFile() (wanted bool) {
+func (c Command) WantsFile() bool {
+	asFile, _ := c.disksByForm()
+	return len(asFile) > 0
+}
+
+// DisksWithoutFile lists the disks that a command with a placeholder for a file names only by their sockets.
+// A file would be such a disk's only writer.
+func (c Command) DisksWithoutFile() []string {
+	asFile, bySocket := c.disksByForm()
+	return slices.DeleteFunc(bySocket, func(disk string) bool { return len(asFile) == 0 || slices.Contains(asFile, disk) })
+}
+
+func (c Command) disksByForm() (asFile, bySocket []string) {
 	for _, argument := range c.Args[:c.Own] {
-		expand(argument, func(format, _ string) string {
-			wanted = wanted || format == "file"
+		expand(argument, func(format, disk string) string {
+			if format == "file" {
+				asFile = append(asFile, disk)
+			} else {
+				bySocket = append(bySocket, disk)
+			}
 			return ""
 		})
 	}
-	return wanted
+	return asFile, bySocket
 }
 
 var loneFileOption = lazy.Regexp(`^[-.\w]+=\{file(:[-.\w]+)?\}$`)

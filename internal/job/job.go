@@ -32,8 +32,8 @@ type Job struct {
 type Files interface {
 	// Serve makes the files, which last until stop is called.
 	Serve(ctx context.Context) (stop func(), err error)
-	// Lost returns the path of a file that is no longer served, or "".
-	Lost() string
+	// CheckWhole says why the disks may lack writes that were meant for their files.
+	CheckWhole() error
 }
 
 func (j *Job) troubleLog() *troubleLog {
@@ -53,8 +53,8 @@ func (j *Job) Run(ctx context.Context) (verdict Verdict, err error) {
 		}
 		defer stopServing()
 		defer func() { // after the watch has ended
-			if lost := j.Files.Lost(); lost != "" {
-				trouble.tell(nodeapi.Trouble{Kind: nodeapi.Lost, Message: "the file " + lost + " was unmounted, or its server ended, while the job ran"})
+			if err := j.Files.CheckWhole(); err != nil {
+				trouble.tell(nodeapi.Trouble{Kind: nodeapi.Lost, Message: err.Error()})
 			}
 		}()
 	}

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"syscall"
 	"testing"
 
@@ -44,13 +45,15 @@ func TestAWriteThatAFileRefusesIsTheJobsTrouble(t *testing.T) {
 func TestEachDiskHasOneWriterAmongFilesAndSockets(t *testing.T) {
 	o, want := newFileOperator(t)
 	o.run("attach rc --vm vm --file disk --disk data=rc")
+	must.Pass(t, syscall.Unmount(o.path("disk"), syscall.MNT_DETACH), os.Remove(o.path("disk"))) // so that the first disk's socket takes writes
 	disk := o.diskOfVM()
 	onSocket := o.startQemuIO("--image-opts", "driver=nbd,server.type=unix,reconnect-delay=600,server.path="+disk.Socket)
 	onFile := o.startQemuIO("-f", "raw", o.path("disk.data"))
 	for n := 1; n < 3; n++ {
 		onSocket.write(want, n)()
 		onFile.write(want, n)()
-		o.refusesWriter(o.path("disk"))
+		o.fails("attach rc --vm vm --file disk --resume --disk data=rc", 75, "only writer")
+		o.refusesWriter(o.path("disk.data"))
 		if _, err := probe.Output(probe.Command(t.Context(), "qemu-io", "-f", "raw", "-c", "write 0 512", disk.Disks[0].URI)); err == nil {
 			t.Error("the socket took a write beside the file's writer")
 		}

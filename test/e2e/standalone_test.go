@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -176,6 +177,34 @@ func TestAKilledStandaloneRunLeavesNoFileMounted(t *testing.T) {
 		grep -q "$PWD/disk" /proc/mounts
 		kill -9 $!
 		while grep -q "$PWD/disk" /proc/mounts; do sleep 0.05; done`)), 0)
+}
+
+// N2600: without root the mount point is a regular file, which its owner cannot open, and to which a container's root can still write.
+func TestAJobWhoseBareMountPointWasWrittenToIsNotCommitted(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t, 1)
+	o.Hosts[0].Flags = []string{"--control-group", "65534"}
+	l := o.up().newLaptop()
+	must.Pass(t, os.Chmod(o.path("h"), 0o711))
+	l.publish("rc", "gen:16MiB")
+	l.give(o.Key)
+	job := l.withFUSE(l.program("env", "SWARMBOOT_DATA="+o.Hosts[0].Data, "swarmboot", "run", "rc", "--vm", "vm", "--file", "disk", "--commit", "next",
+		"--key", filepath.Base(o.Key), "--to", o.Origins.Addrs(), "--", "sh", "-c", "touch started; until [ -e written ]; do sleep 0.05; done"))
+	var outside sync.WaitGroup // the mount namespace of the job
+	defer outside.Wait()
+	outside.Go(func() {
+		defer o.write("home/written", nil)
+		o.until("the job has started", func() bool { return !o.lacks("home/started") })
+		if l.program("sh", "-c", ": <disk").Run() == nil || l.program("sh", "-c", ": >>disk").Run() == nil {
+			t.Error("the mount point's owner has opened it")
+		}
+		tool(t, "dd", "if=/dev/zero", "of="+o.path("home/disk"), "bs=1", "seek=100", "count=1", "conv=notrunc")
+	})
+	said, err := job.CombinedOutput()
+	o.mentions(string(said), "bare mount point")
+	if err == nil || o.names() != "rc" {
+		t.Errorf("the job gave %v, and the images are %s", err, o.names())
+	}
 }
 
 func TestAUserWhoIsNotRootGetsAFileAndSharesIt(t *testing.T) {

@@ -78,6 +78,8 @@ var (
 		{"internal/diskfile/relay.go", "case header.Opcode == opFsync:",
 			`case header.Opcode == opFsync: if piece.Plant == "skip-fsync" { r.passed[header.Unique] = request; r.answer(header.Unique, nil, 0); return true }`},
 		{"internal/diskfile/relay.go", "import (", `import ("swarmboot/internal/image/piece"`},
+		{"internal/node/clients/files.go", "func (p *Pass) checkFiles() error {", `func (p *Pass) checkFiles() error { if piece.Plant == "ignore-file" { return nil }`},
+		{"internal/node/clients/files.go", "import (", `import ("swarmboot/internal/image/piece"`},
 		{"internal/diskfile/processes.go", `"PATH=" +`, `"PLANT=" + os.Getenv("PLANT"), "PATH=" +`},
 		// These are faults, and no bugs: a folder has its original's inodes, and a commit gives up just before it binds its name.
 		{"internal/node/identity.go", "syscall.Stat(folder,", "syscall.Stat(piece.PlantedOriginal(folder, n.path()),"},

@@ -97,7 +97,11 @@ func (f *farm) runBuilder(name string, files int, limit int64, scene func(*build
 	if files > 0 {
 		args = append(args, "--file", path)
 	}
-	b.run = f.desk.Command(f.t.Context(), append(args, "--", "sh", "-c", jobScript)...)
+	args = append(args, "--", "sh", "-c", jobScript)
+	if files == 1 { // so that the second disk gets no file, which would be its only writer
+		args = append(args, "sh", "{file}", "{uri:second}")
+	}
+	b.run = f.desk.Command(f.t.Context(), args...)
 	b.input, b.log = must.Get(b.run.StdinPipe()), must.Get(b.run.StderrPipe())
 	output := bufio.NewScanner(must.Get(b.run.StdoutPipe()))
 	must.Pass(f.t, b.run.Start())

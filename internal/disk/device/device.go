@@ -90,9 +90,6 @@ type Config struct {
 	OnDrop func(cause error, served bool)
 	// OnRefusal hears of each change that its Pass refuses, concurrently, before the client does.
 	OnRefusal func(cause error)
-	// OnChange hears of each change once it can be read, concurrently. The client hears of it only after that has returned.
-	// It may fail only once the context has ended.
-	OnChange func(ctx context.Context, by Pass) error
 	// OnTurn hears how long a change has taken that waited behind others, concurrently.
 	OnTurn func(took time.Duration)
 	// Admit says what a client may do, before its handshake. An error turns it away, and net.ErrClosed does so quietly.
@@ -132,9 +129,6 @@ func New(c Config) *Device {
 	}
 	if c.OnRefusal == nil {
 		c.OnRefusal = func(error) {}
-	}
-	if c.OnChange == nil {
-		c.OnChange = func(context.Context, Pass) error { return nil }
 	}
 	if c.OnTurn == nil {
 		c.OnTurn = func(time.Duration) {}

@@ -1,7 +1,6 @@
 package device
 
 import (
-	"cmp"
 	"context"
 	"syscall"
 
@@ -102,7 +101,7 @@ func (s *Session) Check(r Request) (code syscall.Errno, why string) {
 	case op.modifies && s.config.ReadOnly:
 		return syscall.EPERM, "the disk is read-only"
 	case r.Length == 0:
-		if r.Op == Zero { // This is how a client becomes the writer without changing the disk.
+		if r.Op == Zero { // This is how a file's server of 0.6.0 becomes the writer without changing the disk.
 			_ = s.pass.Claim() // a refusal counts only at its next write
 		}
 		return syscall.EINVAL, "the range is empty"
@@ -160,7 +159,6 @@ func (s *Session) modify(r Request, payload []byte) (err error) {
 		if err := s.pass.MayWrite(); err != nil {
 			return err
 		}
-		defer func() { err = cmp.Or(err, s.config.OnChange(s.ctx, s.pass)) }()
 	}
 	disk := s.config.Disk
 	switch r.Op {

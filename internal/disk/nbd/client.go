@@ -84,11 +84,6 @@ func (c *Client) Zero(off, length int64) error {
 	return inSteps(length, maxZero, func(from, to int64) error { return c.do(cmdZero, 0, off+from, to-from, nil, nil) })
 }
 
-// Claim asks a node to count this process as the disk's writer, and changes no byte. Only a later write shows whether it does.
-func (c *Client) Claim() {
-	_ = c.do(cmdZero, 0, 0, 0, nil, nil) // an empty range is always refused
-}
-
 // Flush makes completed writes durable. A server that offers no flush claims that they already are.
 func (c *Client) Flush() error {
 	if c.flags&canFlush == 0 {

@@ -60,6 +60,9 @@ func newClient(m marker) *client {
 	return c
 }
 
+// describe needs the set's lock.
+func (c *client) describe() Client { return Client{c.id.PID, c.role, len(c.passes)} }
+
 // rivals reports whether at most one of two clients may write. It needs the set's lock.
 func (c *client) rivals(other *client) bool {
 	return c != other && (c.only|other.only == 0 || c.disks&other.disks != 0)
@@ -244,7 +247,7 @@ func (s *Set) List() []Client {
 	s.prune()
 	list := make([]Client, 0, len(s.clients))
 	for _, c := range s.clients {
-		list = append(list, Client{c.id.PID, c.role, len(c.passes)})
+		list = append(list, c.describe())
 	}
 	return list
 }

@@ -16,6 +16,8 @@
 //	Reader (it is a commit, or came while there was a writer)
 //
 // A process has one role for all of a VM's disks. Only a [FileServer] has one for each, and competes only with that disk's clients.
+// No other process can write to a disk while a file server is its client, since the kernel caches the file's pages.
+// Package mounts extends that to the times when the file is closed, or has no server.
 //
 // # Markers
 //

@@ -15,6 +15,7 @@ type Pass struct {
 	set      *Set
 	client   *client
 	readOnly bool
+	refusal  func() error // see Restrict
 	wrote    atomic.Bool
 	disk     uint64                 // its bit in the marker; guarded by set.mu
 	claimed  bool                   // it has asked to write; guarded by set.mu
@@ -40,7 +41,7 @@ func (p *Pass) Follow(presence func() device.Presence) {
 func (p *Pass) connected() bool { return p.presence == nil || p.presence() == device.Connected }
 func (p *Pass) open() bool      { return p.presence == nil || p.presence() != device.Closed }
 
-// ReadOnly reports whether the process must be offered a read-only disk. A file server never is, since it may Resign.
+// ReadOnly reports whether the process must be offered a read-only disk. A file server never is, since its file has a mode of its own.
 func (p *Pass) ReadOnly() bool { return !p.client.server && p.readOnly }
 
 // Wrote reports whether MayWrite has succeeded. Neither it nor Claim can wait or fail after that.
@@ -48,10 +49,10 @@ func (p *Pass) Wrote() bool { return p.wrote.Load() }
 
 // Claim makes the process the writer, or says why not.
 func (p *Pass) Claim() error {
-	if !p.Wrote() && p.claim() != Writer {
-		return errOtherWriter
+	if p.Wrote() {
+		return nil
 	}
-	return nil
+	return p.claim()
 }
 
 // MayWrite is Claim, but also fails while the writer's marker cannot be made.
@@ -66,16 +67,19 @@ func (p *Pass) MayWrite() error {
 	return nil
 }
 
-// claim returns the process's role, once the folder has it.
-func (p *Pass) claim() Role {
+// claim returns once the folder has the process's role.
+func (p *Pass) claim() error {
 	s := p.set
 	s.mu.Lock()
 	defer s.unlockAndAwaitNotes()
+	s.prune()
+	if err := p.checkFiles(); err != nil {
+		return err
+	}
 	p.claimed = true
 	if p.readOnly {
-		return Reader
+		return errOtherWriter
 	}
-	s.prune()
 	if p.client.role == Open && s.sharedWithWriter(p.client, p.disk) {
 		s.remark(p.client, Barred)
 	}
@@ -89,7 +93,10 @@ func (p *Pass) claim() Role {
 		s.note(s.folder.sync)
 		s.endDoubt()
 	}
-	return p.client.role
+	if p.client.role != Writer {
+		return errOtherWriter
+	}
+	return nil
 }
 
 // Drop keeps the process a client, as a restart of the node would.

@@ -3,60 +3,114 @@ package disks
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"path/filepath"
+	"slices"
+	"time"
 
-	"swarmboot/internal/disk/device"
+	"swarmboot/internal/node/clients"
+	"swarmboot/internal/node/mounts"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/node/records"
+	"swarmboot/internal/node/slots"
+	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs"
 )
 
+// This file answers the processes that serve a disk as a file, and keeps a writable file its disk's only writer.
+
 // servedAt finds the disk that a file's server names, if the caller may use it.
 func (t *Table) servedAt(ctx context.Context, name, socket string) (_ *vm, slot int, _ error) {
-	v := t.vmNamed(name)
-	for ; v != nil && v.refused == nil && slot <= len(v.record.Disks); slot++ {
-		if t.socket(v.record, slot) == socket {
+	if v := t.vmNamed(name); v != nil && v.refused == nil {
+		if slot := slices.Index(t.nbdSockets(v.record), socket); slot >= 0 {
 			return v, slot, nodeapi.CallerOf(ctx).May(name, v.record.User)
 		}
 	}
 	return nil, 0, nodeapi.NoDisk.Errorf("VM %s has no disk with that socket", name)
 }
 
-func (t *Table) leaseFolder(name string) string { return filepath.Dir(t.folders.Ledger(name)) }
-
-// Lease implements nodeapi.Node.
-func (t *Table) Lease(ctx context.Context, l nodeapi.Lease) (<-chan struct{}, error) {
-	if _, _, err := t.servedAt(ctx, l.VM, l.Socket); err != nil {
-		return nil, err
+// nbdSockets returns the socket of each slot.
+func (t *Table) nbdSockets(record records.VM) (sockets []string) {
+	for slot := range record.All() {
+		sockets = append(sockets, t.socket(record, slot))
 	}
-	defer t.noteLeases(l.VM)
-	return t.leases.Grant(vfs.Retrying(t.guestFiles(), t.dir.VMReserve.DoForGuest), t.leaseFolder(l.VM), l, nodeapi.CallerOf(ctx).Process)
+	return sockets
 }
 
-// Release implements nodeapi.Node.
-func (t *Table) Release(ctx context.Context, l nodeapi.Lease) (none struct{}, _ error) {
-	if _, _, err := t.servedAt(ctx, l.VM, l.Socket); err != nil {
-		return none, err
-	}
-	if len(t.leases.In(t.leaseFolder(l.VM))) > 0 { // a server repeats its last release for ever
-		defer t.noteLeases(l.VM)
-	}
-	return none, t.leases.Release(t.dir.Files, l)
-}
+func (t *Table) mountsFolder(name string) string { return filepath.Dir(t.folders.Ledger(name)) }
 
-// noteLeases copies a disk's leases to its watermark, since their files can go back with the folder.
-func (t *Table) noteLeases(name string) {
-	if v := t.vmNamed(name); v != nil && v.continuity != nil {
+// Mount implements nodeapi.Node. It refuses a disk to which another process may be writing, since that may be a guest.
+func (t *Table) Mount(ctx context.Context, asked nodeapi.Mount) (struct{}, error) {
+	return withVM(ctx, t, asked.VM, func(ctx context.Context, _ *vm) (none struct{}, _ error) {
+		v, slot, err := t.servedAt(ctx, asked.VM, asked.Socket)
+		if err != nil {
+			return none, err
+		}
+		m := mounts.New(asked.Socket, asked.Path, asked.Device, nodeapi.CallerOf(ctx).Process)
+		awaitFree := func() error {
+			if err := cmp.Or(t.awaitNoOtherFile(ctx, m), v.clients.AwaitNoWriter(ctx, slot)); err != nil {
+				return retry.Later(nodeapi.InUse.Errorf("a file must be the only writer of the disk of VM %s, but %w", asked.VM, err))
+			}
+			return nil
+		}
+		if err := awaitFree(); err != nil {
+			return none, err
+		}
+		if err := mounts.Save(vfs.Retrying(t.guestFiles(), t.dir.VMReserve.DoForGuest), t.mountsFolder(asked.VM), m); err != nil {
+			return none, retry.Later(fmt.Errorf("noting the file of VM %s: %w", asked.VM, err))
+		}
+		t.mounts.Prune()
+		t.mounts.Add(m)
 		t.noteGuests(v, v.continuity)
+		return none, awaitFree() // A writer may have come meanwhile. The mount then ends when the caller removes it.
+	})
+}
+
+// awaitNoOtherFile gives a disk's earlier file a moment to go, and describes it if it stays.
+func (t *Table) awaitNoOtherFile(ctx context.Context, m mounts.Mount) error {
+	ctx, cancel := context.WithTimeout(ctx, clients.PartingTime)
+	defer cancel()
+	for {
+		found := t.mounts.Of(m.Socket)
+		if len(found) == 0 || found[0] == m {
+			return nil
+		}
+		if !retry.Sleep(ctx, 5*time.Millisecond) {
+			return fmt.Errorf("its earlier file %q is still mounted or open: unmount that, and end the programs that use it", found[0].Path)
+		}
 	}
 }
 
-// Resign implements nodeapi.Node.
-func (t *Table) Resign(ctx context.Context, r nodeapi.Resign) (none struct{}, _ error) {
-	v, slot, err := t.servedAt(ctx, r.VM, r.Socket)
-	if err == nil {
-		v.clients.Resign(ctx, nodeapi.CallerOf(ctx).Process, slot)
+// leaveToFile keeps a new connection from writing to a disk that another process serves as a file.
+// It reports false for a connection that must not be served at all: the server of a file that the node has not been told of
+// would cache pages that the disk's writer then changes. That server dials again.
+func (t *Table) leaveToFile(pass *clients.Pass, socket string, pid int) (serve bool) {
+	pass.Restrict(func() error {
+		if found := t.mounts.Of(socket); len(found) > 0 && !found[0].IsServedBy(pid) {
+			return fmt.Errorf("the disk is mounted as the file %q, which is its only writer: write to that file, or unmount and close it", found[0].Path)
+		}
+		return nil
+	})
+	return !pass.IsFileBesideWriter() || slices.ContainsFunc(t.mounts.Of(socket), func(m mounts.Mount) bool { return m.IsServedBy(pid) })
+}
+
+// Seek implements nodeapi.Node.
+func (t *Table) Seek(ctx context.Context, s nodeapi.Seek) (int64, error) {
+	v, slot, err := t.servedAt(ctx, s.VM, s.Socket)
+	if err != nil {
+		return 0, err
 	}
-	return none, err
+	at, size := s.From, v.record.All()[slot].Size
+	if at < 0 || at >= size {
+		return 0, nodeapi.BadRequest.Errorf("the disk has no byte at %d", at)
+	}
+	err = slots.NewDisk(v.disk, slot, size).Extents(ctx, at, size-at, func(length int64, zero bool) bool {
+		if zero != s.Hole {
+			at += length
+		}
+		return zero != s.Hole
+	})
+	return at, err
 }
 
 // TooOld implements nodeapi.Node. A process whose start is hidden would have no better luck after a restart.
@@ -71,15 +125,4 @@ func (t *Table) TooOld(ctx context.Context, q nodeapi.TooOld) (bool, error) {
 	caller := nodeapi.CallerOf(ctx).Process
 	caller.Start = cmp.Or(q.Since, caller.Start)
 	return caller.Start != 0 && v.continuity.checkFence(v.record, caller) != nil, nil
-}
-
-// recalling returns what a change to a disk waits for.
-func (t *Table) recalling(name, socket string) func(context.Context, device.Pass) error {
-	late := func(l nodeapi.Lease) {
-		t.log.Warn("a write waits until the disk's file has dropped its cached pages; if it has stopped working, unmount it and end its programs",
-			"vm", name, "device", l.Device)
-	}
-	return func(ctx context.Context, by device.Pass) error {
-		return t.leases.Recall(ctx, t.dir.Files, socket, by.(notingPass).pid, late)
-	}
 }

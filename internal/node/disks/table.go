@@ -17,8 +17,8 @@ import (
 	"swarmboot/internal/node/boot"
 	"swarmboot/internal/node/clients"
 	"swarmboot/internal/node/datadir"
-	"swarmboot/internal/node/leases"
 	"swarmboot/internal/node/memory"
+	"swarmboot/internal/node/mounts"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/node/tasks"
@@ -50,7 +50,7 @@ type Config struct {
 
 // Table has the disks of a host's VMs.
 type Table struct {
-	leases   leases.Set
+	mounts   mounts.Set
 	config   Config
 	dir      *datadir.Dir
 	tasks    *tasks.Group

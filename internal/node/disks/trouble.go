@@ -51,7 +51,7 @@ func (t *Table) noteTrouble(v *vm, trouble nodeapi.Trouble) {
 // FileFailed notes trouble that a file's server reports.
 func (t *Table) FileFailed(ctx context.Context, f nodeapi.FileFailure) (nodeapi.Disk, error) {
 	return withVM(ctx, t, f.VM, func(ctx context.Context, v *vm) (nodeapi.Disk, error) {
-		if v == nil || t.socket(v.record, 0) != f.Socket {
+		if v == nil || !slices.Contains(t.nbdSockets(v.record), f.Socket) {
 			return nodeapi.Disk{}, nodeapi.NoDisk.Errorf("VM %s has no disk with that socket", f.VM)
 		}
 		if err := nodeapi.CallerOf(ctx).May(f.VM, v.record.User); err != nil {
@@ -121,7 +121,6 @@ func (t *Table) noteRestart(v *vm) {
 // notingPass tells a disk's ledger of a connection's handshake and of its first write, and the watermark of its end.
 type notingPass struct {
 	device.Pass
-	pid                   int
 	arrived, writes, left func()
 }
 
@@ -137,7 +136,7 @@ func (t *Table) noting(pass device.Pass, v *vm, c *continuity, peer net.Conn, gu
 		linked := v.record.Fence != process.Moment{}
 		return disk.IsAwaitedBy(arguments, wait) || linked && disk.IsAwaitedThroughLinksBy(arguments, peer.LocalAddr().String(), wait)
 	}
-	return notingPass{pass, guest.PID, func() {
+	return notingPass{pass, func() {
 		v.ledger.Arrived(guest, waited)
 		t.secure(v.ledger)
 	}, sync.OnceFunc(func() {

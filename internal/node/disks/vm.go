@@ -95,7 +95,7 @@ func (t *Table) open(record records.VM) *vm {
 	if err := t.checkSynced(record); err != nil {
 		return t.refuse(record, err)
 	}
-	if err := t.leases.Load(t.dir.Files, t.leaseFolder(record.Name)); err != nil {
+	if err := t.mounts.Load(t.dir.Files, t.mountsFolder(record.Name)); err != nil {
 		return t.refuse(record, err)
 	}
 	listeners, err := t.listen(record)
@@ -207,7 +207,7 @@ func (t *Table) serve(v *vm, b *boot.Boot) (*vm, error) {
 		devices = append(devices, device.New(device.Config{
 			Name: nodeapi.ExportName(record.Name, d.Name), Disk: b.Meter.Disk(slots.NewDisk(disk, slot, d.Size)), ReadOnly: record.ReadOnly || record.Kept,
 			Admit: admit, OnRequest: t.config.OnRequest, OnRead: b.Meter.AddRead, Waits: b.Meter, OnDrop: dropped, OnRefusal: b.Meter.AddRefusal,
-			OnChange: t.recalling(record.Name, t.socket(record, slot)), OnTurn: b.Meter.AddWait, Budget: t.requests, Log: t.log.With("vm", record.Name),
+			OnTurn: b.Meter.AddWait, Budget: t.requests, Log: t.log.With("vm", record.Name),
 		}))
 	}
 	server := v.sockets.serve(devices)
@@ -239,6 +239,10 @@ func (t *Table) admit(ctx context.Context, v *vm, c *continuity, slot int, peer 
 			pass = v.clients.Admit(ctx, caller.Process)
 		}
 		if pass == nil {
+			return nil, net.ErrClosed
+		}
+		if !t.leaveToFile(pass, t.socket(v.record, slot), caller.Process.PID) {
+			pass.Leave(false)
 			return nil, net.ErrClosed
 		}
 		if v.clients.Unnoted() {

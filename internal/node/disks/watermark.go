@@ -58,7 +58,9 @@ func (t *Table) openOverlay(v *vm, base overlay.Base) (*overlay.Disk, *continuit
 		v.ledger.Note(nodeapi.Trouble{Kind: nodeapi.FailedWrites, Message: "the disk lacks writes that had been acknowledged"})
 		v.ledger.TrySave()
 	}
-	if disk.WentBack() || unvouched || c.ageUnknown() {
+	// The node knows nothing of a file's guest whose server has been replaced. After a crash, only the watermark can show that it has its writes.
+	unchecked := record.File != "" && !inUse && c.watermark.Found.Socket == "" && !t.last.notedAllTrouble && record.Attached.Before(t.config.Started)
+	if disk.WentBack() || unvouched || unchecked || c.ageUnknown() {
 		c.lapse = process.Now()
 		if c.ageUnknown() { // it may be older than a guest's marker
 			c.stamp.RaiseFence(c.lapse)
@@ -79,7 +81,7 @@ func (t *Table) findContinuity(v *vm) (*continuity, error) {
 	found, marked := c.watermark.Found, v.clients.Processes()
 	stamp.RaiseFence(found.Fence)
 	c.lapse = found.Lapse
-	t.leases.Adopt(t.leaseFolder(v.record.Name), found.Leases)
+	t.mounts.Add(found.Mounts...)
 	for _, id := range found.Clients {
 		if found.Socket == v.record.Socket && !id.OutOfSight() && id.Alive() && !slices.Contains(marked, id) {
 			c.unmarked = append(c.unmarked, id)
@@ -103,12 +105,12 @@ func (c *continuity) checkFence(record records.VM, id process.ID) error {
 	return fmt.Errorf("the disk's folder is a copy, and process %d ran before that was first served, so it may count on writes that the copy lacks", id.PID)
 }
 
-// noteGuests must come before a new client is served, or hears of its lease.
+// noteGuests must come before a new client is served, or a new file can be opened.
 func (t *Table) noteGuests(v *vm, c *continuity) {
 	t.warnOfUnnoticedCopy(v.record, c.watermark.Note(func() records.Guests {
 		return records.Guests{
 			Socket: v.record.Socket, Clients: append(v.clients.Processes(), c.unmarked...), Fence: c.stamp.Fence, Lapse: c.lapse,
-			Leases: t.leases.In(t.leaseFolder(v.record.Name)),
+			Mounts: t.mounts.Of(t.nbdSockets(v.record)...),
 		}
 	}))
 }

@@ -32,10 +32,9 @@ type Node interface {
 	Attach(context.Context, Attach) (Disk, error)
 	Start(context.Context, Start) (Disk, error)
 	FileFailed(context.Context, FileFailure) (Disk, error)
-	Lease(context.Context, Lease) (recalled <-chan struct{}, _ error)
-	Resign(context.Context, Resign) (struct{}, error)
+	Mount(context.Context, Mount) (struct{}, error)
+	Seek(context.Context, Seek) (int64, error)
 	TooOld(context.Context, TooOld) (bool, error)
-	Release(context.Context, Lease) (struct{}, error)
 	Detach(context.Context, Detach) (Detached, error)
 	GivenUp(ctx context.Context, id string) (bool, error)
 	Drain(context.Context, Drain) (Drained, error)
@@ -142,7 +141,7 @@ type Start struct {
 // FileFailure is a write that a disk's file has refused, and that the node has therefore not seen.
 type FileFailure struct {
 	VM      string `json:"vm"`
-	Socket  string `json:"socket"` // that of the VM's first disk, which no other disk ever has
+	Socket  string `json:"socket"` // that of one of the VM's disks, which no other disk ever has
 	Message string `json:"message"`
 }
 

@@ -56,9 +56,9 @@ func handler(n Node) http.Handler {
 	mux.Handle("POST /"+protocol+"/"+attachToCommit, attach)
 	handle("POST", "start", command(n.Start))
 	handle("POST", "file-failed", command(n.FileFailed))
-	mux.Handle("POST /"+protocol+"/lease", serveLease(n))
-	mux.Handle("POST /"+protocol+"/release", command(n.Release))
-	mux.Handle("POST /"+protocol+"/resign", command(n.Resign))
+	mux.Handle("POST /"+protocol+"/mount", command(forVisible(n.Mount)))
+	mux.Handle("POST /"+protocol+"/seek", command(n.Seek))
+	mux.HandleFunc("POST /"+protocol+"/lease", letCache)
 	mux.Handle("POST /"+protocol+"/too-old", command(n.TooOld))
 	handle("POST", "detach", command(func(ctx context.Context, d detachRequest) (Detached, error) {
 		if d.ID != nil && (strict.Unmarshal(d.ID, &d.Detach.ID) != nil || d.Detach.ID == "") {

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"swarmboot/internal/node/mounts"
 	"swarmboot/internal/platform/process"
 )
 
@@ -41,8 +42,8 @@ type Guests struct {
 	Fence   process.Moment `json:"fence,omitzero"` // as in the stamp
 	// Lapse is when the disk was last opened with writes missing, or as a copy for which the number could not vouch.
 	Lapse process.Moment `json:"lapse,omitzero"`
-	// Leases has the text of each lease's file, by its name.
-	Leases map[string]json.RawMessage `json:"leases,omitempty"`
+	// Mounts repeats those that are noted in the folder.
+	Mounts []mounts.Mount `json:"mounts,omitempty"`
 }
 
 // openOwn opens a file in a folder to which other users can write, so its owner counts.

@@ -48,6 +48,9 @@ func (c *checker) changes(d *Disk) (all []*change) {
 		if op.Kind != Write && op.Kind != Zero || op.Kept {
 			continue
 		}
+		if op.BesideFile && op.Error != "" && !op.Broken { // it was refused, so no read may show it
+			continue
+		}
 		w := &change{Op: op, number: i, done: never, lost: never}
 		all = append(all, w)
 		if op.Error != "" { // it may or may not have landed
@@ -129,7 +132,8 @@ func judge(read *Op, got Content, changes []*change) (promise Promise, why, over
 }
 
 // service checks that requests succeed, and reads in time. A failure is excused by the end of the guest's own node,
-// by ten minutes without origins, by a full disk, or by a limit that the guest has written at least half of. A kept disk must refuse every write.
+// by ten minutes without origins, by a full disk, or by a limit that the guest has written at least half of. A kept disk must refuse every write,
+// and so must the sockets of a disk that is mounted as a file.
 func (c *checker) service(d *Disk) {
 	var written int64
 	neighbours, waiting := c.greedySpans(d.Host), c.waitsForPublisher(d.Host)
@@ -145,6 +149,11 @@ func (c *checker) service(d *Disk) {
 			c.Judged["writes to kept disks"]++
 			if op.Error == "" {
 				c.violate(KeptWrites, "%s on %s: the kept disk took the write at %v", d.VM, d.Host, op.Span)
+			}
+		case op.BesideFile && (op.Kind == Write || op.Kind == Zero) && !op.Broken:
+			c.Judged["writes to the sockets of mounted disks"]++
+			if op.Error == "" {
+				c.violate(KeptWrites, "%s on %s: a socket took the %v at %v, although the disk's file is its only writer", d.VM, d.Host, op.Kind, op.Span)
 			}
 		case op.Full && (op.Kind == Write || op.Kind == Zero) && d.Limit > 0 && written >= d.Limit/2:
 			c.Judged["writes refused at a limit"]++

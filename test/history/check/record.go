@@ -83,6 +83,7 @@ type Op struct {
 	First, Count int
 	FUA          bool          // a write that must be durable once acknowledged
 	Kept         bool          // it was sent to the disk while that was kept
+	BesideFile   bool          // it was sent to a socket while the disk was mounted as a file
 	Committed    bool          // it was a read of an image made from the kept disk
 	Connection   int           // which of the guest's connections took it
 	Full         bool          // the error was ENOSPC

@@ -2,7 +2,7 @@
 # N1727: H10: the file goes when its disk is deleted or kept.
 # After a restart of the host, `detach` exits 0 and leaves a short text file at the path, which a script takes for the disk. An emulated host showed it
 # after a real restart; here the server is killed and its mount taken away, as a restart does.
-# Cause: diskpath.Remove finds a disk's files only among the mounts. CONTROL=1 leaves the restart out.
+# Cause: diskfile.Remove finds a disk's files only among the mounts. CONTROL=1 leaves the restart out.
 . "${LIB:?}/preamble.bash"
 MEMORY=256MiB
 name_origins $A; origin A; SIZE=8M pub base

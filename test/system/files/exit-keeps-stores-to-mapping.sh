@@ -18,7 +18,7 @@ await 30 test -e stored || broken "the writer"
 exiting() { ! grep -q VmSize "/proc/$writer/status"; }
 touch go; await 30 exiting || broken "the writer's exit"
 # The server has looked at the older requests by the time that it lets this killed reader go.
-timeout --foreground -s KILL 1 head -c 1 <&4 >/dev/null
+timeout --foreground -s KILL 1 dd iflag=direct count=1 status=none <&4 >/dev/null
 kill -CONT "${PID[1]}"
 wait $writer || broken "the writer's status"
 python3 -c 'import os; os.fsync(4)' || wrong "a write-back has failed"

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # N1841: a --file gets an owner and a mode, as from libvirt. After its server has been replaced, it has the first ones again.
-# Cause: only the server's memory had them (internal/node/diskpath/file.go). CONTROL=1 kills nothing.
+# Cause: only the server's memory had them (internal/diskfile/file.go). CONTROL=1 kills nothing.
 . "${LIB:?}/preamble.bash"
 farm "$A"; origin A; pub rc1
 node 1

@@ -2,7 +2,7 @@
 # N1506: R1, H10: a guest reads its own writes, also through `--file`.
 # With no fault at all, a program reads the old bytes after its write has returned, while a second program opens the file and stores
 # to other pages through mmap. The node has the new bytes, and the old ones stay in the page cache. An ordinary file never does this.
-# Cause: file.Open (node/diskpath/file.go) never sets FOPEN_KEEP_CACHE, so every open drops the pages of others' writes that are under
+# Cause: file.Open (internal/diskfile/file.go) never sets FOPEN_KEEP_CACHE, so every open drops the pages of others' writes that are under
 # way, and a read refills them before the write has landed. With CONTROL=1 the second program opens the file only once.
 . "${LIB:?}/preamble.bash"
 name_origins $A; origin A; SIZE=8M pub base; MEMORY=256MiB node 1

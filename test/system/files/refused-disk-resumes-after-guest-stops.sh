@@ -3,7 +3,7 @@
 # With `--file`, the manual's and the message's steps (stop the guest, `attach --resume`) exit 1 for ever, and so does `detach --keep`.
 # The only way on that the messages name is `detach --discard`, which deletes the flushed writes. Unmounting the file by hand mends it.
 # Cause: the node's client is `serve-files`, which outlives the guest. It can sign off only by dialling and hanging up
-# (connection.maintain in node/diskpath), and a refused disk has no socket. With CONTROL=1 the guest uses the socket.
+# (connection.maintain in internal/diskfile), and a refused disk has no socket. With CONTROL=1 the guest uses the socket.
 . "${LIB:?}/preamble.bash"
 DATA=$W/fs/n SWARMBOOT_DATA=$W/fs/n MEMORY=256MiB
 name_origins $A; origin A; SIZE=8M pub base

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # N1842, docs/hypervisors.md: the guest goes on if serve-files is killed. After a plain `kill`, or a crash, its file is gone.
-# Cause: the server removed the file on TERM, and diskpath.Hold gave up on the exit code of a crash. CONTROL=1 sends only KILL.
+# Cause: the server removed the file on TERM, and diskfile.hold gave up on the exit code of a crash. CONTROL=1 sends only KILL.
 . "${LIB:?}/preamble.bash"
 farm "$A"; origin A; pub rc1
 node 1

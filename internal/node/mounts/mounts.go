@@ -1,0 +1,117 @@
+// Package mounts knows which disks are mounted as writable files, so that each such file is its disk's only writer.
+//
+// The kernel caches a file's pages, and would not notice a write that came another way. A mount therefore counts for as long as
+// the kernel may have pages of it: until it has been unmounted everywhere, and every process has closed and unmapped it. Nobody has to
+// report that, and no restart of the node or of the file's server ends it. See journal/one-writer-for-a-file.md.
+package mounts
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"swarmboot/internal/node/clients"
+	"swarmboot/internal/platform/process"
+	"swarmboot/internal/platform/vfs"
+)
+
+// fileName is that of a VM's mounts, in its folder.
+const fileName = "mounts-v1.json"
+
+// Mount is one disk's writable file.
+type Mount struct {
+	Socket string `json:"socket"` // the disk's, for NBD
+	Path   string `json:"path"`   // where it was mounted; only for messages
+	Device string `json:"device"` // as MAJOR:MINOR
+	// Superblock tells the device from later ones with its number. It is 0 if /sys was hidden.
+	Superblock uint64 `json:"superblock"`
+	// Holder is the process that mounted the file. It leads the session and the process group of all the file's servers, even once it has died.
+	Holder process.ID `json:"holder"`
+}
+
+// New describes a file that a process has just mounted.
+func New(socket, path, device string, holder process.ID) Mount {
+	return Mount{Socket: socket, Path: path, Device: device, Superblock: superblockOf(device), Holder: holder}
+}
+
+// IsServedBy reports whether a process is one of the file's servers.
+func (m Mount) IsServedBy(pid int) bool {
+	if m.Holder.OutOfSight() {
+		return process.Of(pid).Name() == clients.FileServer
+	}
+	session, err := unix.Getsid(pid)
+	return err == nil && session == m.Holder.PID
+}
+
+// Set is a node's mounts. A disk has at most one. The zero value is empty.
+type Set struct {
+	mu       sync.Mutex
+	bySocket map[string]Mount
+}
+
+// Of returns the mounts of the disks that have these sockets.
+func (s *Set) Of(sockets ...string) (found []Mount) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, socket := range sockets {
+		if m, known := s.bySocket[socket]; known && m.lasts() {
+			found = append(found, m)
+		}
+	}
+	return found
+}
+
+// Add takes over those of the mounts that last. It can be repeated.
+func (s *Set) Add(found ...Mount) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.bySocket == nil {
+		s.bySocket = map[string]Mount{}
+	}
+	for _, m := range found {
+		if m.lasts() {
+			s.bySocket[m.Socket] = m
+		}
+	}
+}
+
+// Prune forgets the mounts that have ended.
+func (s *Set) Prune() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.bySocket, func(_ string, m Mount) bool { return !m.lasts() })
+}
+
+// Load adds the mounts that Save has noted in a VM's folder.
+func (s *Set) Load(disk vfs.FS, folder string) error {
+	found, err := read(disk, folder)
+	s.Add(found...)
+	return err
+}
+
+func read(disk vfs.FS, folder string) (found []Mount, _ error) {
+	text, err := vfs.ReadFile(disk, filepath.Join(folder, fileName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("reading which files the disk has: %w", err)
+	}
+	_ = json.Unmarshal(text, &found) // if it is damaged, the watermark still has the mounts
+	return found, nil
+}
+
+// Save notes a mount in its VM's folder, beside the earlier ones that last. Calls for one folder must not overlap.
+func Save(disk vfs.FS, folder string, m Mount) error {
+	all, err := read(disk, folder)
+	if err != nil {
+		return err
+	}
+	all = slices.DeleteFunc(all, func(earlier Mount) bool { return earlier.Socket == m.Socket || !earlier.lasts() })
+	text, _ := json.Marshal(append(all, m)) // it is plain data
+	return vfs.ReplaceFile(disk, filepath.Join(folder, fileName), text, 0o600)
+}
