@@ -14,11 +14,12 @@
 //
 // libvirt never tells a hook where it has saved a guest, but it copies the domain's XML into that file. So each run of a domain, from
 // a start or a restore until the stop, gets a random stamp in the metadata of its live XML. A save ends its run, so a run has at most
-// one. The hook notes the stamp beside the disk at the save, and restores only a file that holds it, whatever its name and its times.
+// one. The hook notes the stamp beside the disk at the save, and restores only a file that holds it, whatever its name.
 //
 // A run begins with the stamp of the XML that it started from, which an earlier save may hold. That stamp is noted as inherited, and
 // never counts. A run that ends without one of its own can be restored only once an operator has put the noted stamp into its file.
 //
 // A snapshot's file of memory looks like a save, and has the stamp of its run too. So the file is compared with each that libvirt has a
-// record of. One without a record is refused only while it lies untouched, since it then has not changed since before the save.
+// record of. One without a record differs from the save only by its time, so the file must also have been written during the save.
+// The time can only refuse a file, and never admits one that its content has refused.
 package libvirt

@@ -20,8 +20,8 @@ type memoryFile struct {
 	name   string // for messages
 	domain Domain
 	stream int64 // where QEMU's own bytes begin
-	// changed is the last time at which anyone wrote, renamed or touched the file. No program can choose that time.
-	changed time.Time
+	// written is its time of modification, which a move keeps, and a copy only if it is asked to.
+	written time.Time
 }
 
 // memoryHeader starts such a file. It is followed by the domain's XML, and then by QEMU's bytes.
@@ -55,7 +55,7 @@ func openMemory(path string) (_ memoryFile, err error) {
 	if binary.Read(io.NewSectionReader(file, 0, start), binary.NativeEndian, &header) != nil || string(header.Magic[:]) != "LibvirtQemudSave" {
 		return memoryFile{}, errNoMemory
 	}
-	m := memoryFile{File: file, stream: start + int64(header.XMLRoom), changed: time.Unix(stat.Ctim.Unix())}
+	m := memoryFile{File: file, stream: start + int64(header.XMLRoom), written: time.Unix(stat.Mtim.Unix())}
 	m.name, _ = os.Readlink(fmt.Sprint("/proc/self/fd/", file.Fd())) // it is only for messages
 	m.domain, err = ReadDomain(io.NewSectionReader(file, start, int64(header.XMLRoom)))
 	return m, err

@@ -57,12 +57,21 @@ func (m memoryFile) check(last records.Save, snapshots []snapshot) error {
 			return fmt.Errorf("%s has the memory of the snapshot %q, which does not match the Swarmboot disk; restore the last save's file", m.name, s.Name)
 		}
 	}
-	// This is for a snapshot of which libvirt has no record. Some file systems keep only whole seconds.
-	if began := last.Began.Add(-clockTick); m.changed.Before(began) && (m.changed.Nanosecond() != 0 || m.changed.Unix() < began.Unix()) {
-		return fmt.Errorf("%s has not changed since before the domain's last save began, at %s, so it has a snapshot's memory, which does not match "+
-			"the Swarmboot disk; restore that save's file", m.name, last.Began.Format(time.RFC3339))
+	return m.checkTime(last)
+}
+
+// checkTime is for a snapshot of which libvirt has no record. Nothing in its file differs from a save's, but it was written before the save.
+func (m memoryFile) checkTime(last records.Save) error {
+	earliest := last.Began.Add(-clockTick)
+	if m.written.Nanosecond() == 0 { // some file systems and copiers keep only whole seconds
+		earliest = earliest.Truncate(time.Second)
 	}
-	return nil
+	if !m.written.Before(earliest) && !m.written.After(last.Ended) {
+		return nil
+	}
+	return fmt.Errorf("%s was not written during the domain's last save, so it may have a snapshot's memory, which does not match the Swarmboot disk. "+
+		"If you are sure that it is that save's file, copied or edited since, give it its time back with `touch -d %s FILE`",
+		m.name, last.Ended.Format(time.RFC3339Nano))
 }
 
 func checkStamp(file, stamp string, last records.Save) error {

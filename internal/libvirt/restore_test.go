@@ -39,7 +39,7 @@ func openSave(t *testing.T, xml string) *os.File {
 
 // N2604
 func TestOnlyTheLastSavesStampIsRestored(t *testing.T) {
-	d, last := ownDriver(t), records.Save{Stamp: "last", Began: time.Now()}
+	d, last := ownDriver(t), records.Save{Stamp: "last", Began: time.Now(), Ended: time.Now().Add(time.Hour)}
 	for name, c := range map[string]struct {
 		open, given string
 		restored    bool
@@ -57,6 +57,27 @@ func TestOnlyTheLastSavesStampIsRestored(t *testing.T) {
 			t.Errorf("%s gave %v", name, err)
 		}
 		must.Pass(t, file.Close())
+	}
+}
+
+// N2770: a snapshot of the same run has the save's stamp.
+func TestOnlyAFileThatWasWrittenDuringTheSaveIsRestored(t *testing.T) {
+	began := time.Unix(1e9, 5e8)
+	d, last := ownDriver(t), records.Save{Stamp: "last", Began: began, Ended: began.Add(3 * time.Second)}
+	file := openSave(t, stamped("a", "last"))
+	defer file.Close()
+	for after, restored := range map[time.Duration]bool{
+		-1500 * time.Millisecond: false,
+		-500 * time.Millisecond:  true, // a whole second, which may have been rounded down
+		-400 * time.Millisecond:  false,
+		time.Second:              true,
+		3 * time.Second:          true,
+		3001 * time.Millisecond:  false,
+	} {
+		must.Pass(t, os.Chtimes(file.Name(), time.Time{}, began.Add(after)))
+		if err := d.checkRestore("web", parsed(stamped("a", "last")), last); (err == nil) != restored {
+			t.Errorf("a file from %v after the save began gave %v", after, err)
+		}
 	}
 }
 

@@ -23,6 +23,7 @@ type SavedGuest struct {
 type Save struct {
 	Stamp string // which the save's file holds too; see package libvirt
 	Began time.Time
+	Ended time.Time // when it was noted; NoteSave ignores this
 }
 
 // SavedGuest touches no file.
@@ -37,7 +38,11 @@ func (g SavedGuest) Saved() (_ Save, saved bool, _ error) {
 	if saved && stamp == "" { // 0.6.0 noted only the time, so no file has this stamp until an operator vouches for one
 		stamp = fmt.Sprint(began.UnixMilli())
 	}
-	return Save{stamp, began}, saved, err
+	var stat unix.Stat_t
+	if saved {
+		err = unix.Lstat(g.saved, &stat)
+	}
+	return Save{stamp, began, time.Unix(stat.Ctim.Unix())}, saved, err
 }
 
 // Inherited returns the stamp that the domain already had when it last started, or "".
