@@ -1,6 +1,6 @@
 # Matching a libvirt save to its disk
 
-Closes N2604, and leaves N2770 open.
+Closes N2604 and N2770.
 
 ## The problem
 
@@ -39,6 +39,10 @@ A snapshot with no record leaves no trace that I could find. One use of a time t
 no copy or `touch` can set back, so it refuses a sound file only if a file server's clock is behind, and `touch` mends that. Once such a snapshot's file has been moved or copied, it passes. That is N2770. 0.6.0 let a copy pass too, but
 caught a move and `cp -p`. Keeping its rule as well would have refused sound saves with old times. Only a process that watches each domain for its whole run could do better.
 
+That was the first version, b9e43271. It took a wrong answer in one corner for the comfort of a plain `cp`, and a second look reversed that. The file must now have the stamp, *and* a time of modification between the save's start and its end.
+0.6.0's rule had no upper bound, which is what let a fresh copy pass. A sound file that has lost its time is refused, with the `touch` command that vouches for it; 0.6.0's manual already asked for the time to be kept.
+What no hook can see is a copy of an unrecorded snapshot that is made during the save itself, or one that comes through a pipe. The manual says so.
+
 ## Saves of 0.6.0
 
 They have no stamp, and only a time could tell them apart, so they need an operator's word. I built stamping at the hook `reconnect`, so that a restart of libvirt would stamp the running guests, and took it out before any commit.
@@ -48,7 +52,7 @@ I tried that word once with the real programs: 7247799c's hook made a managed sa
 
 ## What it deleted
 
-The comparison of times of modification, and the manual's rule that a copy must keep its time. The hook has grown by about 200 lines, of which half are for snapshots.
+The trust in times of modification, which can now only refuse a file. The hook has grown by about 200 lines, of which half are for snapshots.
 
 ## What it costs
 
@@ -63,4 +67,4 @@ Each of those 30 saves followed its start at once, and each had its stamp. Each 
 
 ## Tests
 
-`libvirt/matches-save-by-content` and `libvirt/refuses-snapshots-file-of-memory` run a real libvirtd, and both fail on 7247799c. `libvirt/refuses-copy-of-unrecorded-snapshots-memory` shows N2770.
+`libvirt/matches-save-by-content` and `libvirt/refuses-snapshots-file-of-memory` run a real libvirtd, and both fail on 7247799c. `libvirt/refuses-copy-of-unrecorded-snapshots-memory` failed on b9e43271, and holds now.
