@@ -283,6 +283,7 @@ Entries name releases by commit or by order:
 | [testing/history-with-a-log](testing/history-with-a-log.md) | The history check judges names and tags by linearizability, with witnesses, blackouts and killed commands. | Yes. |
 | [whole-examples](whole-examples.md) | The tests type the examples' commands, against a small Debian disk with cloud-init. | Yes. |
 | [unsteady-tests](unsteady-tests.md) | Planted delays find the tests that wait for the wrong event. | Yes. |
+| [virtual-clock](virtual-clock.md) | The tests of whole daemons run on a virtual clock and an in-memory network. | Yes. |
 | [ci-lanes](ci-lanes.md) | CI runs in lanes side by side, each with its own cores, network and file system. | Yes. |
 | [one-harness](one-harness.md) | Scripts are filed by subject, and share one preamble and one sandbox. CI has six lanes. | Yes. |
 

@@ -3,6 +3,7 @@
 // The clock stands still while a goroutine computes, is in a system call, or waits for a mutex or for a socket that package network did not make.
 // So a test hangs if it holds up a mutex's owner until a later time while another goroutine wants that mutex, or if it waits for another process
 // that needs the daemon. The stacks that a hung test prints show the culprit: it is the goroutine whose wait is not marked "durable".
+// Package longlock has a mutex that does not stop the clock.
 package bubble
 
 import (
