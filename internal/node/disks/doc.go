@@ -71,9 +71,11 @@
 // # Trouble
 //
 // Each disk has a ledger of its trouble, which lasts as long as the disk. A failure is in the ledger before the guest hears of it.
-// The file is written in the background, and until then the seal is blemished. A run that finds neither an unblemished seal nor the
-// like from a clean stop gives each disk that may have had a guest the trouble "unknown". A guest that a restart has cut off is trouble
-// too, unless it comes back and its arguments show that it waited.
+// The ledger's file is written in the background, so a crash can lose an entry. To make that loss visible, the node first notes in its seal
+// ([clients.Seal]) that it has unsaved trouble, which is called blemishing the seal, and takes the note back once the file is written.
+// The next run trusts the ledgers only if it finds an unblemished seal, or a clean stop's record that says the same. Otherwise it adds
+// the trouble "unknown" to each disk that may have had a guest. It is also trouble if a restart of the node cuts a guest off, unless the
+// guest reconnects and its hypervisor's arguments show that it waited for the node.
 //
 // # Time to live
 //
