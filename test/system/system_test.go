@@ -96,6 +96,16 @@ func TestTheKnownIssuesAreThoseWithAScript(t *testing.T) {
 	}
 }
 
+func TestEachStatedLimitNamesItsPlaceInThePromises(t *testing.T) {
+	page := string(must.Get(os.ReadFile(root + "/docs/promises.md")))
+	place := regexp.MustCompile(`\n# docs/promises\.md states it under "(.+)"\.\n`)
+	for _, s := range scripts() {
+		if match := place.FindStringSubmatch(s.text); s.is(statedLimit) && (match == nil || !strings.Contains(page, "# "+match[1]+"\n")) {
+			t.Errorf("%s names no heading of docs/promises.md", s.name)
+		}
+	}
+}
+
 // TestScripts makes a test of each script. Those that run alone come first, while no test is parallel yet.
 func TestScripts(t *testing.T) {
 	rigtest.NeedRoot(t)

@@ -3,6 +3,7 @@
 # Cause: the image must be attachable before the command exits 0, so a kill can come between the two. A full pipe for its log holds it there.
 # CONTROL=1 kills it before the origin has heard of it.
 # Stated limit.
+# docs/promises.md states it under "A commit that is killed may have published the disk".
 . "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
 qemu-io -f raw -c 'write -P 7 0 4k' "$("$SB" attach rc1 --vm vm)" >io.log || broken "the guest"

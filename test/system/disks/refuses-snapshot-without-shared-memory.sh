@@ -2,6 +2,7 @@
 # X102, promise 5: a node that has lost /dev/shm serves an older snapshot of its volume to a live guest, which reads old bytes.
 # Cause: nothing else that the node can see has outlasted the volume. CONTROL=1 leaves /dev/shm alone.
 # Stated limit.
+# docs/promises.md states it under "Stop a guest before you put back an older copy of its disk".
 . "${LIB:?}/preamble.bash"
 { mkdir fs && ln -s fs n1 && truncate -s 1G volume && mkfs.ext4 -q volume && mount -o loop volume fs; } || broken "the volume"
 farm $A; origin A; pub rc1; node 1

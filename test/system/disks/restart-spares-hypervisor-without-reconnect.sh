@@ -3,6 +3,7 @@
 # Firecracker, vhost-user-blk without `reconnect`, and libvirt before 9.2. Cause: a connection ends with the node's process.
 # CONTROL=1 leaves the restart out.
 # Stated limit.
+# docs/promises.md states it under "A hypervisor must reconnect to outlast a restart of the node".
 . "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1; uri=$("$SB" attach rc1 --vm guest --data n1) || broken attach
 mkfifo commands; qemu-io -f raw "$uri" <commands >guest.log 2>&1 & PID[guest]=$!; exec 3>commands

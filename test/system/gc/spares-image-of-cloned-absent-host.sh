@@ -4,6 +4,7 @@
 # Cause: the clone speaks under the original's ID, and State.graceLeft (internal/origin/catalog/trash.go) only delays the loss.
 # CONTROL=1 runs the clone at another address.
 # Stated limit.
+# docs/promises.md states it under "A host that is off for over 7 days can lose a removed image".
 . "${LIB:?}/preamble.bash"
 farm $A; origin A; SIZE=16M pub rc1; truncate -s 700M fs.img; mkdir fs; export SWARMBOOT_DATA=$W/fs/n
 mkfs.ext4 -q fs.img && loop=$(loop_device fs.img) || broken "a loop device"

@@ -3,6 +3,7 @@
 # Cause: the kernel ends the guest with the container, before the command exits, so `run` finds no leftover.
 # CONTROL=1 leaves the container out.
 # Stated limit.
+# docs/promises.md states it under "A job's command must wait for its guest".
 . "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
 container=(unshare --pid --fork); [ "$CONTROL" = 1 ] && container=()

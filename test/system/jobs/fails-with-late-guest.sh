@@ -3,6 +3,7 @@
 # Cause: nothing tells such a process from a watchdog, so `run` ends it as a harmless leftover.
 # CONTROL=1 starts the guest at once.
 # Stated limit.
+# docs/promises.md states it under "A job's command must wait for its guest".
 . "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
 cat >job.sh <<'END'

@@ -4,6 +4,7 @@
 # Cause: startEarly (internal/upload/early.go) binds the name for good when the origins have only the index.
 # CONTROL=1 lets the publisher live.
 # Stated limit.
+# docs/promises.md states it under "An early image depends on its publisher".
 . "${LIB:?}/preamble.bash"
 farm $A; origin A; node 1 --read-patience 5s; head -c 32M /dev/urandom >rc1.raw
 tc qdisc add dev lo root tbf rate 16mbit burst 128k latency 50ms || broken tc

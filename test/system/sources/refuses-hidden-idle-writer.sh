@@ -2,6 +2,7 @@
 # X118, I11: a half-written disk is published if its idle writer is another user's, takes no lock, and was not given the file's path.
 # Cause: the kernel tells such a publisher nothing of it. CONTROL=1 publishes as root.
 # Stated limit.
+# docs/promises.md states it under "Give publish a finished file, or its checksum".
 . "${LIB:?}/preamble.bash"
 chmod 755 . && chmod 644 sb.toml && cp "$SB" sb && mkdir -m 777 stores || broken folders
 # The size is odd, since a user who cannot ask a loop device for its file takes any of the same size for a writer.
