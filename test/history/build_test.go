@@ -70,6 +70,7 @@ var (
 		{"internal/origin/resolve.go", "o.catalog.Touching(q.Name)); err != nil", `o.catalog.Touching(q.Name)); err != nil && planted != "answer-asleep"`},
 		{"internal/origin/originclient/tag.go", "cmp.Or(least, 1)", `map[bool]int{false: cmp.Or(least, 1)}[piece.Plant == "need-all"]`},
 		{"internal/origin/originclient/tag.go", "import (", `import ("swarmboot/internal/image/piece"`},
+		{"internal/origin/originclient/resolve.go", `staleOK || ref.Digest != ""`, `staleOK || ref.Digest != "" || piece.Plant == "stale-names" && ref.Name == "removed"`},
 		{"internal/upload/upload.go", "u.staged && !options.Early", `u.staged && (!options.Early || options.RereadLater && piece.Plant == "find-unread")`},
 		{"internal/cli/commit.go", "originapi.Nobody", `map[bool]originapi.Audience{false: originapi.Nobody, true: originapi.Everyone}[piece.Plant == "show-commit"]`},
 		{"internal/cli/commit.go", "import (", `import ("swarmboot/internal/image/piece"`},

@@ -29,7 +29,7 @@ func TestStagedFaultsOfMembers(t *testing.T) {
 	t.Parallel()
 	s := newSetup(t)
 	const noOrder, failed = "no order of the commands on ", "failed; faults"
-	const stale = "attaches that may be stale, with a member down"
+	const stale, unconfirmed = "attaches that may be stale, with a member down", "gave a name unconfirmed"
 	killed := restart(rig.Group.Kill)
 	for _, c := range []struct {
 		name      string
@@ -50,8 +50,8 @@ func TestStagedFaultsOfMembers(t *testing.T) {
 		{"only one origin", 1, attachFromLastOrigin, stale, map[string][]string{"names-wait": {failed}}},
 		{"only the first origin returns", 1, returnFromBlackout(0), stale, nil},
 		{"only the second origin returns", 0, returnFromBlackout(1), stale, nil},
-		{"a host alone has missed a removal", 1, missRemoval(false), "attaches of removed images", nil},
-		{"an origin alone has missed a removal", 1, missRemoval(true), "attaches of removed images", nil},
+		{"a host alone has missed a removal", 1, missRemoval(false), "attaches of removed images", map[string][]string{"stale-names": {noOrder + "removed", unconfirmed}}},
+		{"an origin alone has missed a removal", 1, missRemoval(true), "attaches of removed images", map[string][]string{"stale-names": {noOrder + "removed", unconfirmed}}},
 		{"half of a pair", 0, attachFromHalf, "confirmed attaches with a member down", nil},
 		{"first origin dead", 1, workWithout(0, killed), "changes with a member down", map[string][]string{"need-all": {failed}}},
 		{"first origin paused", 1, workWithout(0, pause), "changes with a member down", nil},
