@@ -22,11 +22,11 @@ var origins = []string{"127.0.0.1:7398", "127.0.0.1:7399"}
 // A farm is two origins and a node, which are real processes, and the stand-ins.
 type farm struct {
 	crowd
-	dir, ledgers string
-	ring         *keys.Ring
-	origins      [2]*exec.Cmd
-	node         *exec.Cmd
-	hosts        []*standIn
+	dir, identities string
+	ring            *keys.Ring
+	origins         [2]*exec.Cmd
+	node            *exec.Cmd
+	hosts           []*standIn
 }
 
 func (f *farm) path(name ...any) string { return filepath.Join(f.dir, fmt.Sprint(name...)) }
@@ -64,7 +64,7 @@ func stop(signal syscall.Signal, daemons ...*exec.Cmd) {
 }
 
 func (f *farm) open() {
-	f.dir, f.ledgers, f.ring = must(os.MkdirTemp("", "fleet")), must(os.MkdirTemp("/dev/shm", "fleet")), must(keys.Generate())
+	f.dir, f.identities, f.ring = must(os.MkdirTemp("", "fleet")), must(os.MkdirTemp("/dev/shm", "fleet")), must(keys.Generate())
 	check(f.ring.Save(f.path("key")))
 	f.startOrigins()
 	for _, name := range []string{"old", "new"} {
@@ -78,7 +78,7 @@ func (f *farm) open() {
 func (f *farm) close() {
 	stop(syscall.SIGKILL, f.origins[:]...)
 	stop(syscall.SIGTERM, f.node)
-	_, _ = os.RemoveAll(f.dir), os.RemoveAll(f.ledgers) // they are temporary
+	_, _ = os.RemoveAll(f.dir), os.RemoveAll(f.identities) // they are temporary
 }
 
 // usage is what a process has used since it began.

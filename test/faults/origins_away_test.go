@@ -92,7 +92,7 @@ func TestHostsBootWhatTheyHaveOnlyHeardOfWhileTheOriginsAreAway(t *testing.T) {
 	}
 }
 
-// untilSaved waits until every host has the whole roster on its disk, and a ledger of which something holds.
+// untilSaved waits until every host has the whole roster on its disk, and a host.json of which something holds.
 func (f *farm) untilSaved(members int, holds func(identity.State) bool) {
 	f.t.Helper()
 	for _, host := range f.Hosts {

@@ -275,8 +275,8 @@ func delayAnswers(f *farm) {
 	f.mustChange(check.Command{Verb: "tag", Name: "removed", Tag: smallTag})
 	f.mustChange(check.Command{Verb: "rm", Name: "old"})
 	closely().Until(f.t, "the host has saved the removal", func() bool {
-		ledger, _ := statefile.Read[identity.State](vfs.OS, filepath.Join(host.Data, "host.json"), 1) // the next look may succeed
-		return slices.Contains(ledger.Removed, "old")
+		saved, _ := statefile.Read[identity.State](vfs.OS, filepath.Join(host.Data, "host.json"), 1) // the next look may succeed
+		return slices.Contains(saved.Removed, "old")
 	})
 	releaseFirst()
 	releaseSecond()

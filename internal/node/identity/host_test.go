@@ -28,7 +28,7 @@ func TestAHostThatCannotReadItsFileKeepsItsID(t *testing.T) {
 	failing(disk, crashfs.Read, syscall.EIO)
 	l := hostOn(disk, "h:1")
 	if l.ReadyToSpeak() == nil || l.ReadyToAttach() == nil {
-		t.Error("it would act without its ledger")
+		t.Error("it would act without its identity")
 	}
 	failing(disk, crashfs.Read, nil)
 	must.Do(l.ReadyToAttach())

@@ -89,9 +89,9 @@ func (f *farm) sweep(grace time.Duration) Swept {
 	return outcome.Swept
 }
 
-func (f *farm) expectFreed(grace time.Duration, names ...string) {
+func (f *farm) expectFreed(names ...string) {
 	f.t.Helper()
-	if swept := f.sweep(grace); !slices.Equal(swept.Freed, names) {
+	if swept := f.sweep(0); !slices.Equal(swept.Freed, names) {
 		f.t.Fatalf("want %v freed, and got %+v", names, swept)
 	}
 }

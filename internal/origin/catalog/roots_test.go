@@ -47,13 +47,13 @@ func TestTheBaseOfAnUnfinishedPublishStaysForItsRepeat(t *testing.T) {
 	f.do(Command{Bind: &Binding{Record: recordOf("next"), Rereaders: 1, Base: "base"}})
 	f.expectRetired(Retention{KeepLast: 1})
 	f.do(removal("base"))
-	f.expectFreed(0)
+	f.expectFreed()
 	must.Get(f.Readable("base", "next", false))
 	if _, err := f.Readable("base", "other", false); !errors.Is(err, store.ErrRemoved) {
 		t.Errorf("another publish on the removed base gets %v", err)
 	}
 	f.do(binding("next"))
-	f.expectFreed(0, "base")
+	f.expectFreed("base")
 }
 
 func TestRetentionKeepsWhatClientsRead(t *testing.T) {
@@ -86,7 +86,7 @@ func TestThePlanRetiresFreedImagesThatHaveNoSoundRecord(t *testing.T) {
 	if plan := f.Plan([]string{"damaged"}, nil); len(plan.Retire) > 0 {
 		t.Errorf("before the sweep, the plan retires %v", plan.Retire)
 	}
-	f.expectFreed(0, "unfinished", "damaged")
+	f.expectFreed("unfinished", "damaged")
 	if plan := f.Plan([]string{"damaged"}, nil); !slices.Equal(plan.Retire, []piece.Name{recordOf("unfinished").Digest, recordOf("damaged").Digest}) {
 		t.Errorf("after the sweep, the plan retires %v", plan.Retire)
 	}
@@ -96,7 +96,7 @@ func TestAReaderThatASweepMissedCanHoldItsImageAgain(t *testing.T) {
 	f := newFarm(t)
 	f.do(binding("rc"))
 	f.do(removal("rc"))
-	f.expectFreed(0, "rc")
+	f.expectFreed("rc")
 	if record, err := f.Readable("rc", "", true); err != nil || record.Digest != recordOf("rc").Digest {
 		t.Errorf("it gets %+v, %v", record, err)
 	}
