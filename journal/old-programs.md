@@ -21,6 +21,7 @@ as well and so ended rolling upgrades. That half was left out. But **0.5.0 and 0
 | A plain `gc` | It lists no holds, so a paused reader loses its image. | It cannot be told from a `gc` that has found none. The origin adds its own holds to every sweep, which also covers one that is taken again after the roll. |
 | An origin, under today's commands | It ignores the fields that it does not know, such as the tags that wait for `--warm`. | It does not count the farm's origins, so changes exit 75. |
 | An origin, under today's `export` or standalone run | It has no holds, and the command read on without one. | They exit 75. That deleted three more fallbacks, which also took a witness's refusal for an old release. |
+| An origin, beside today's `publish --store` | It answers no question, so a repeat skipped the check that its name still stands (N2234). | That exception is deleted, and the repeat exits 75. |
 | A node | Nothing that 0.6.0 prevented, except that a boot's length on the page is no longer kept from going below zero. | It is served. |
 
 A node of 0.5.0 could be told by its check-in, but not by its lookups. Refusing only the first would let it attach images while it hears of no

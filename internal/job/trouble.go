@@ -81,7 +81,7 @@ func (l *troubleLog) follow(ctx context.Context, node nodeapi.Client, disk *node
 	case disk != nil && (disk.ID == id || disk.ID == ""): // one whose record cannot be read has none
 		l.see(disk)
 	default: // it may have been kept since the last look, too
-		l.kept, _ = node.GivenUp(ctx, id) // an older node cannot say
+		l.kept, _ = node.GivenUp(ctx, id) // without an answer, the disk counts as lost
 		if !l.kept && ctx.Err() == nil {
 			l.tell(nodeapi.Trouble{Kind: nodeapi.Lost, Message: "the job's disk has been deleted or replaced"})
 		}

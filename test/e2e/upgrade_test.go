@@ -257,6 +257,7 @@ func TestProgramsOlderThanTheLastReleaseAreRefused(t *testing.T) {
 		u.install(u.Hosts[1].Only())
 		current.fails("tag rc stable", 75, "older than 0.6.0")
 		current.fails("publish rc.raw --name early", 75, "older than 0.6.0")
+		current.fails("publish rc.raw --name rc --origins none --store "+first.Data, 75, "has yet to confirm")
 		current.fails("gc", 75, "older than 0.6.0")
 		current.fails("export rc out.raw", 75, "older release: upgrade it")
 

@@ -138,10 +138,10 @@ func (f Folder) Propose(record store.Record) (_ store.Record, agreed bool, err e
 	return s.WithProvenance(record), unbound == nil, err
 }
 
-// MayLag is false while the farm has a member of 0.5.0, since that answers no question.
+// MayLag reports whether the farm has other members.
 func (f Folder) MayLag() (bool, error) {
 	s, err := f.read()
-	return err == nil && s.members > 1 && s.Upgraded(), err
+	return err == nil && s.members > 1, err
 }
 
 // Await returns a proposal as the log has bound it, in a farm of several members.
