@@ -164,7 +164,7 @@ func TestTheRunbookRunsAsWritten(t *testing.T) {
 	for _, origin := range f.Origins { // hosts report once a second
 		f.until("the job is reported", func() bool { _, err := f.try("farm --vm job3 --origins " + origin.Addr); return err == nil })
 	}
-	f.mentions(f.do(step("1. Find where"), "JOB=job3"), "job3", "build-11")
+	f.mentions(f.do(step("1. Find the cause"), "JOB=job3"), "job3", "build-11")
 	f.do(step("2. Roll back a build"), "BUILD=11", "GOOD=10")
 	f.run("run latest -- qemu-img compare -f raw -F raw {uri} old.raw", "identical")
 	f.do(step("3. Take a host out"))
