@@ -10,7 +10,7 @@ disk=$(loop_device d.img) && mount "$disk" fs || broken mount; mkdir fs/n1; ln -
 farm $A; origin A; node 1; pub rc1; uri=$("$SB" attach rc1 --vm v --data n1) || broken attach
 mkfifo in; qemu-io --image-opts "driver=nbd,server.type=unix,server.path=${uri#*socket=},reconnect-delay=8" <in >guest.log 2>&1 & PID[guest]=$!; exec 7>in
 echo 'write -f -P 7 0 64k' >&7; wait_for grep -q wrote guest.log
-printf 'flush\nread 0 512\n' >&7; wait_for grep -q 'read 512/' guest.log
+echo flush >&7; wait_for grep -q 'qemu-io> qemu-io> ' guest.log
 sleep 2 # the node's own records follow within a second
 SIG=KILL stop 1 2>/dev/null
 [ $CONTROL = 1 ] || { umount fs && mount $disk fs; } || broken remount
