@@ -24,11 +24,12 @@ socket has been touched, and otherwise after a virtual pause of 10 µs to 10 ms.
 
 **Mutexes.** A goroutine that waits for a `sync.Mutex` does not count either. If the holder waits for a later time, the test hangs, and that can depend on a race.
 Hunting such hangs by repetition would have been the old problem again. So a scratch copy of the tree got a mutex that reports each place where it was held
-while the clock moved, and every test ran on it. That gave 13 places, and a hang showed one more.
+while the clock moved, and every test ran on it. That gave 13 places, and a hang showed one more. A second pass, with random yields before each lock,
+gave three that the hangs had hidden. Eight more runs of the 18 tests that hang a disk or freeze a connection gave none, and all passed.
 
 | Lock | What was done |
 |---|---|
-| Eight that are held through a disk's write or a pause | They are now a `longlock.Mutex`, which is a channel. So is that of a node's orders, which three tests hold |
+| Twelve that are held while a disk is used, or through a pause | They are now a `longlock.Mutex`, which is a channel. So is that of a node's orders, which three tests hold |
 | NBD's lock for replies | It is on the path of every read, so it stays. A writer that finds its socket full tells the network, and the client then reads without any time passing |
 | The store's lock | It is only ever tried |
 | A link's lock for writes | It is held up only by a test's frozen connection, and nothing was seen to wait for it |

@@ -4,12 +4,12 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/longlock"
 )
 
 // proofReaders keep a device busy, and a host's read that comes between waits for no more than that many windows.
@@ -23,7 +23,7 @@ type Proof struct {
 	inspection *inspection
 	sound      []atomic.Bool // parallels the inspection's entries; set on a piece's first
 	bytes      atomic.Int64
-	reading    sync.Mutex // held while packs are read
+	reading    longlock.Mutex // held while packs are read
 }
 
 // NewProof returns a Proof that has read nothing.

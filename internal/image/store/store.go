@@ -14,6 +14,7 @@ import (
 	"syscall"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/longlock"
 	"swarmboot/internal/platform/vfs"
 )
 
@@ -57,15 +58,15 @@ type Store struct {
 	packBytes int64 // a pack is closed once it holds this much
 
 	table          atomic.Pointer[table]
-	refreshing     sync.Mutex    // held while the next table is read from the disk
-	refreshes      atomic.Uint64 // started
+	refreshing     longlock.Mutex // held while the next table is read from the disk
+	refreshes      atomic.Uint64  // started
 	files          openFiles
 	trying         atomic.Int32 // calls of TryRead
 	bad            sync.Map     // locations that have failed a read and passed no inspection since, and whether a check record lists each
 	losses         atomic.Uint64
-	loosened       atomic.Int64 // see WithSpareRoom
-	recordingCheck sync.Mutex   // held while a check record is written
-	writers        sync.Map     // set of *Writer
+	loosened       atomic.Int64   // see WithSpareRoom
+	recordingCheck longlock.Mutex // held while a check record is written
+	writers        sync.Map       // set of *Writer
 	hints          hintIndex
 	samples        samples
 

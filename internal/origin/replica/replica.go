@@ -22,6 +22,7 @@ import (
 	"swarmboot/internal/origin/precedence"
 	"swarmboot/internal/origin/raftlog"
 	"swarmboot/internal/platform/health"
+	"swarmboot/internal/platform/longlock"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs"
 )
@@ -64,7 +65,7 @@ type Replica struct {
 	unreadable    health.Lately   // a piece
 	damaged       chan piece.Name // pieces for the copier to fetch again
 
-	reserving sync.Mutex          // held while the store's reserve is topped up
+	reserving longlock.Mutex      // held while the store's reserve is topped up
 	fetching  *semaphore.Weighted // held while an image is copied, so that none is copied twice
 	proving   *semaphore.Weighted // held while the whole store is read
 	measuring *semaphore.Weighted // held while an image's usage is worked out
