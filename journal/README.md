@@ -286,6 +286,7 @@ Entries name releases by commit or by order:
 | [virtual-clock](virtual-clock.md) | The tests of whole daemons run on a virtual clock and an in-memory network. | Yes. |
 | [ci-lanes](ci-lanes.md) | CI runs in lanes side by side, each with its own cores, network and file system. | Yes. |
 | [one-harness](one-harness.md) | Scripts are filed by subject, and share one preamble and one sandbox. CI has six lanes. | Yes. |
+| [plain-manual](plain-manual.md) | Limits stand under the promises that they bound, and the manual is in whole sentences. | Yes. |
 
 ## Measurements and checks
 

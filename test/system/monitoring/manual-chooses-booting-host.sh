@@ -1,9 +1,7 @@
 #!/usr/bin/env bash
-# N2622: docs/monitoring.md, "Choose a host for a job", has a command that prints the host to use, and lists the states other than `up`.
-# While every healthy host has a guest that is booting, as in any storm, that command prints `null` and exits 0.
-# Cause: the view gives such a host the state `booting` (internal/origin/dashboard/summary.go), which the page does not list,
-# and the command keeps only hosts that are `up`. The command is taken from the page, so either may be mended.
-# Open bug.
+# N2622: docs/monitoring.md, "Choose a host for a job", has a command that prints the host to use. While every healthy host had a guest
+# that was booting, as in any storm, that command printed `null`, because it kept only hosts that are `up`, and not those that are `booting`.
+# The command is taken from the page. CONTROL=1 starts no guest.
 . "${LIB:?}/preamble.bash"
 name_origins $A; origin A; SIZE=64M pub rc1 --tag latest; MEMORY=256MiB node 1 --no-keep-awake --background-rate 1MB/s
 ln -s k ci.key
