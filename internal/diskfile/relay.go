@@ -68,6 +68,7 @@ func newRelay(ctx context.Context, m mounted, node Node, giveUp func()) (*relay,
 	}
 	r.protocol = fuse.NewProtocolServer(root, &fuse.MountOptions{
 		MaxWrite: maxWrite, MaxBackground: 64, DisableXAttrs: true, ExplicitDataCacheControl: true,
+		ExtraCapabilities: fuse.CAP_ASYNC_DIO,
 	})
 	go r.node.maintain(ctx, open > 0, func() {
 		if since := handles.usedSince(); since != 0 && node.TooOld(ctx, since) {
@@ -225,6 +226,8 @@ func (r *relay) finishWrite(in *fuse.WriteIn, succeeded bool, reply func()) {
 	r.attributes.touch()
 	off, length := in.Offset, uint64(in.Size)
 	switch {
+	case writesDirectly(in) && r.pages.exist.Load():
+		go func() { r.pages.drop(off, length); reply() }()
 	case !writesDirectly(in) && !succeeded: // The writer may have one of the pages locked until the reply.
 		reply()
 		go r.pages.drop(off, length)
