@@ -31,7 +31,8 @@
 //
 //   - A disk's bytes change only through its file. The holder tells the node of a writable file before anyone can open it, and the node
 //     then refuses every other write (see node/mounts). A read-only file's disk has never been written, and never will be.
-//   - So every handle uses the kernel's page cache, and no open drops it. [pages] lists the three exceptions.
+//   - So the kernel's page cache serves the file as it does any other, and no open drops it. [pages] lists when the server has to.
+//     Only a writer with O_DIRECT passes the cache by for all its handles (see handles.chooseCaching).
 //   - A write is answered only after the node has answered it, and a sync only after the node's flush. Only a store to a mapping
 //     can be in the cache and not on the disk, and the kernel writes it back before it releases the handle.
 //   - One process at a time writes through a file.

@@ -53,9 +53,16 @@ func submitWrite(t *testing.T, file *os.File) func(data []byte, meanwhile func()
 // N2601, N2602, N1506, N1847: however a write is made, every way to read has it once it has returned.
 // That holds although pages are read and the file is opened meanwhile, and over a restart of the node and of the file's server.
 func TestEveryReaderHasEveryWrite(t *testing.T) {
+	for name, first := range map[string]int{"cached": 0, "direct": unix.O_DIRECT} { // the first handle for writing sets the mode of all
+		t.Run(name, func(t *testing.T) { everyReaderHasEveryWrite(t, first) })
+	}
+}
+
+func everyReaderHasEveryWrite(t *testing.T, first int) {
 	const length, rounds = 4 * page, 60
 	h := newHost(t)
 	h.attach("--file disk")
+	h.open(os.O_RDWR | first)
 	private, _ := h.mapping(unix.PROT_READ, unix.MAP_PRIVATE)
 	buffered, direct := h.open(os.O_RDWR), h.open(os.O_RDWR|unix.O_DIRECT)
 	must.Get(buffered.WriteAt(filled(0, length), 0))
@@ -85,6 +92,8 @@ func TestEveryReaderHasEveryWrite(t *testing.T) {
 	disturb := func() {
 		readers[0].read(make([]byte, length))
 		h.open(os.O_RDONLY).Close()
+		_, unmap := h.mappingOf(h.open(os.O_RDWR|unix.O_DIRECT), unix.PROT_READ, unix.MAP_PRIVATE)
+		unmap()
 		readers[2].read(make([]byte, length))
 	}
 	beside := func(write func(data []byte) error) func([]byte) error {

@@ -198,7 +198,11 @@ func (h *host) open(flag int) *os.File {
 // mapping maps the first MiB of the file. No descriptor stays open, so unmap closes it.
 func (h *host) mapping(protection, sharing int) (pages []byte, unmap func()) {
 	h.t.Helper()
-	file := h.open(map[bool]int{true: os.O_RDWR}[protection&unix.PROT_WRITE != 0])
+	return h.mappingOf(h.open(map[bool]int{true: os.O_RDWR}[protection&unix.PROT_WRITE != 0]), protection, sharing)
+}
+
+func (h *host) mappingOf(file *os.File, protection, sharing int) (pages []byte, unmap func()) {
+	h.t.Helper()
 	defer file.Close()
 	address, err := unix.MmapPtr(int(file.Fd()), 0, nil, mib, protection, sharing)
 	must.Pass(h.t, err)
