@@ -168,6 +168,7 @@ Entries name releases by commit or by order:
 | [incomplete-disks](incomplete-disks.md) | The node refuses the commit of a disk that may lack a write, unless a typed flag overrules it. | Yes. |
 | [disk-at-a-path](disk-at-a-path.md) | A lasting socket is a link and a fence. A file is FUSE in a process of its own, connected while the file is open. | Yes. |
 | [stamped-saves](stamped-saves.md) | Each run of a libvirt domain gets a random stamp in its XML, by which its save is matched to the disk. | Yes. |
+| [one-writer-for-a-file](one-writer-for-a-file.md) | A mounted file is its disk's only writer, so the kernel caches it like any other, and no page needs a lease. | Yes. |
 | [several-disks](several-disks.md) | A VM's disks are slots of one overlay, under one record, so they have one life. | Yes. |
 | [commit](commit.md) | The command, and not the node, publishes a disk, and reads only what changed. | Yes. |
 | [waiting-for-images](waiting-for-images.md) | Jobs wait for an image by one long poll for each host, which is only a hint. | Yes. |
@@ -179,6 +180,9 @@ Entries name releases by commit or by order:
 | A design that lost | Why | Entry | Commit |
 |---|---|---|---|
 | A disk's socket is named after its VM | An old guest could reconnect to a new job's disk. | [node](node.md) | The parent of 46cbf2c |
+| Leases for a file's cached pages | They missed writes on Linux 6.1 and 6.12, and made small reads 14 times slower. | [one-writer-for-a-file](one-writer-for-a-file.md) | 7247799c |
+| A file without asynchronous direct I/O | Queued AIO took two to three times as long. | [one-writer-for-a-file](one-writer-for-a-file.md) | 2a07ec87 |
+| A file whose every handle is cached | Direct writes from threads took over twice as long. | [one-writer-for-a-file](one-writer-for-a-file.md) | 43c28626 |
 | Polling in the relay of a disk's file | It sped up only single small reads, and kept a processor busy. | [disk-at-a-path](disk-at-a-path.md) | 7846da4 |
 | One processor from before the libraries' initialisers | It depends on Go's order of packages, and gained nothing over the simpler way. | [command-start](command-start.md) | c7ac427 |
 

@@ -104,6 +104,7 @@ Polling for 50 µs before each sleep (7846da45) took single small reads to 0.41 
 
 Since 0.6.0 every handle passes the page cache by ([X172](bugs/X172-open-file-misses-write.md)), so the rows "through the page cache" above no longer apply.
 The server refuses a second writer ([X115](bugs/X115-two-writers-on-one-file.md)), and a second process outlasts it ([X133](bugs/X133-file-server-killed.md)).
+In 0.7.0 the page cache is back, since [the file is its disk's only writer](one-writer-for-a-file.md).
 "The node needed no change" was wrong: it must count the server for each disk separately ([N1613](bugs/N1613-file-and-drive-bar-each-other.md)).
 
 ## The libvirt hook
