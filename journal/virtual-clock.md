@@ -74,12 +74,11 @@ Property tests get a fixed seed from `RAPID_SEED` in `.ci/lane`. The simulations
 
 - A new lock that is held through a wait can hang a test, perhaps only sometimes. The hung test's stacks show it, as the one wait that is not "durable". Nothing checks for such locks by itself.
 - Work takes no time on this clock, so a timer never fires in the middle of a computation. Races between goroutines remain, and the history check covers the rest.
-- `origin/commands`, `test/e2e` and `test/faults` run real processes, so no clock of a test can reach them. `origin/commands` passed starved. The sleeps and time limits of the other two were read, and these still hold real processes to real times:
+- `origin/commands`, `test/e2e` and `test/faults` run real processes, so no clock of a test can reach them. `origin/commands` passed starved, and `test/e2e` passed once with twelve tests at a time on four shared cores. The sleeps and time limits of the other two were read, and these still hold real processes to real times:
 
 | Test | What it needs |
 |---|---|
 | `TestARestartPausesQEMUBrieflyAndLosesNothing`, `TestKeysRotateUnderLoad`, and `test/faults` | Reads within 2 s, which is the promise |
-| `TestKeysRotateUnderLoad` | That daemons have read a new key file a second after it changed |
 | `TestThePageTellsStormsApart` | That two attaches and a read take less than the second for which it holds up another guest |
 | The script `jobs/example-job-ends-after-commit` | A boot within 90 s, which takes 25 on a quiet core. [N2235](bugs/N2235-script-waits-for-a-prompt.md) is still unexplained |
 
