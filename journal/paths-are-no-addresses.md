@@ -12,4 +12,5 @@ came from a variable or the config file. A new flag gets it by saying in its hel
 | Any colon before the first slash, as `scp` and `git` have it | It refuses `--out backup-$(date -Is)`, which works today |
 | **A first part that ends in a colon, or is all of the path and ends in a port of four or five digits** | Chosen |
 
+A tester then found that `backup --out me@nas:backups` made a local folder and exited 0 (N2840), so that form and a bare `nas:` are refused too.
 `host:folder` still passes, since it looks just like `ubuntu:latest.raw`. `./` before a path always passes. The message leaves the value out, since an address may hold a password.

@@ -74,8 +74,8 @@ func checkValues(ctx *kong.Context) error {
 // pathPlaceholders mark the flags and arguments that name a local folder or file.
 var pathPlaceholders = []string{"DIR", "FILE", "KEYFILE", "PATH"}
 
-// isAddress matches SCHEME://..., HOST:/PATH and HOST:PORT. A time of day in a file's name is none of those.
-var isAddress = lazy.Matcher(`^[^/]*:(/|[0-9]{4,5}$)`)
+// isAddress matches SCHEME://..., HOST:, HOST:/PATH, HOST:PORT and USER@HOST:PATH. A time of day in a file's name is none of those.
+var isAddress = lazy.Matcher(`^[^/]*:(/|$|[0-9]{4,5}$)|^[^/:]+@[^/:]+:[^0-9]`)
 
 // checkPaths refuses an address in place of a path. It would make a local folder, while the user believed the data to be elsewhere.
 func checkPaths(ctx *kong.Context) error {

@@ -56,7 +56,7 @@ func TestWrongValuesExitWithTheUsageCode(t *testing.T) {
 	}
 }
 
-// N2607: `--store s3://bucket/store` succeeded, into a local folder called `s3:`.
+// N2607: `--store s3://bucket/store` succeeded, into a local folder called `s3:`. N2840: so did `backup --out me@nas:backups`.
 func TestAnAddressIsNeverTakenForAPath(t *testing.T) {
 	t.Chdir(t.TempDir())
 	t.Setenv("SWARMBOOT_CONFIG", configFile(t, ""))
@@ -71,12 +71,13 @@ func TestAnAddressIsNeverTakenForAPath(t *testing.T) {
 			_, _, err := parse(strings.Fields(strings.Replace(line, "%s", path, 1)))
 			return err
 		}
-		for _, address := range []string{"s3://bucket/store", "https://me:secret@example.com/x", "file:///srv/x", "me@nas:/srv/x", "origin1:7400", "[::1]:7400"} {
+		for _, address := range []string{"s3://bucket/store", "https://me:secret@example.com/x", "file:///srv/x", "me@nas:/srv/x", "origin1:7400", "[::1]:7400",
+			"me@nas:backups", "me@nas:backups/today", "nas:"} {
 			if err := parseWith(address); err == nil || !strings.Contains(err.Error(), "not an address") || strings.Contains(err.Error(), "secret") {
 				t.Errorf("%q with %s gives %v", line, address, err)
 			}
 		}
-		for _, path := range []string{"store", "./s3://bucket", "/srv/s3:/x", "copy-2027-01-10T05:12:30+00:00"} {
+		for _, path := range []string{"store", "./s3://bucket", "/srv/s3:/x", "copy-2027-01-10T05:12:30+00:00", "copy@05:12", "ubuntu:latest.raw"} {
 			if err := parseWith(path); err != nil {
 				t.Errorf("%q with %s gives %v", line, path, err)
 			}
