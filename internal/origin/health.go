@@ -163,7 +163,7 @@ func (o *Origin) tryLog() error {
 	var works dashboard.Service
 	switch {
 	case o.tryRead(touchesNothing) != nil:
-		works = dashboard.Names
+		works = dashboard.Stale
 	case errors.Is(o.farm.Status().Problem, raftlog.ErrNoMajority) || o.tryRead(nil) != nil:
 		works = dashboard.Tags
 	case o.farm.Status().Problem == nil: // any other problem may stop changes or not, and is shown itself

@@ -40,7 +40,7 @@ func TestThePageSaysWhatWorksWhileMembersAreAway(t *testing.T) {
 	must.Pass(t, f.Origins[1:].Kill())
 	page.tells("works", "are refused.") // tags work only if the witness had lost its vote
 	must.Pass(t, f.Origins[:1].Kill(), f.Origins[:1].Start())
-	page.tells("works", "Only names still boot.")
+	page.tells("works", "Changes, tags and names are refused. A job starts only with @DIGEST or --stale-ok.") // N2841
 	must.Pass(t, f.Origins[1:].Start(), f.Witnesses.Start())
 	page.tells("works", "Changes and tags work.")
 }

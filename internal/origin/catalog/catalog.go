@@ -200,7 +200,7 @@ func (c *Catalog) Lacks(r Receipt) bool {
 	return c.state.lacks(r)
 }
 
-// CheckHistory returns ErrHistoryLost while the farm refuses tags and changes.
+// CheckHistory returns ErrHistoryLost while the farm refuses names, tags and changes.
 func (c *Catalog) CheckHistory() error {
 	c.mu.RLock()
 	defer c.mu.RUnlock()

@@ -55,7 +55,7 @@
 //
 // Each host keeps, in package node/identity, its ID, the names that it may attach while no origin answers, the removed names, and
 // its latest Receipt. A receipt proves that the farm made a change. If the log lacks that change, every copy of it has been rolled
-// back, and the farm refuses tags and changes until the operator accepts the loss.
+// back, and the farm refuses names, tags and changes until the operator accepts the loss.
 //
 // A host's names are those that the host has attached, and those in the origins' Bulletins, which also say where the tags point.
 // Only origins add to them, so no peer can give a name a meaning. The host drops the bulletins when it takes a new ID, since gc spares

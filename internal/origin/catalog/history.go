@@ -115,8 +115,8 @@ func (h History) misses(p Point) bool {
 	return false
 }
 
-// ErrHistoryLost is the refusal of tags and changes by a farm whose log lacks a change that it once made.
-var ErrHistoryLost = retry.Later(errors.New("the farm refuses tags and changes, since its log has lost changes, or may have, " +
+// ErrHistoryLost is the refusal of names, tags and changes by a farm whose log lacks a change that it once made.
+var ErrHistoryLost = retry.Later(errors.New("the farm refuses names, tags and changes, since its log has lost changes, or may have, " +
 	"as when every member is restored from a backup, or members are forgotten by force: " +
 	"start a member on a newer copy, or accept the loss with `swarmboot forget --lost-history`, and then check every tag"))
 

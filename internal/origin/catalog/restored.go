@@ -16,7 +16,7 @@ func CheckRestored(taken time.Time) error {
 	if taken.IsZero() {
 		return nil
 	}
-	return retry.Later(fmt.Errorf("the farm refuses tags and changes, and every key but its own, since it was restored from the backup of %s "+
+	return retry.Later(fmt.Errorf("the farm refuses names, tags and changes, and every key but its own, since it was restored from the backup of %s "+
 		"(a copy of a store counts as one), and lacks any later change or revoked key: start a member on a newer copy, "+
 		"or revoke those keys again, accept the loss with `swarmboot forget --lost-history --key farm.key`, and then check every tag",
 		taken.Format(time.RFC3339)))

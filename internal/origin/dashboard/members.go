@@ -17,7 +17,7 @@ type Service string
 const (
 	Changes Service = "changes"
 	Tags    Service = "tags"
-	Names   Service = "names"
+	Stale   Service = "names" // only to a lookup that may be stale
 )
 
 // Sentence spells what works.
@@ -25,13 +25,13 @@ func (s Service) Sentence() string {
 	return map[Service]string{
 		Changes: "Changes and tags work.",
 		Tags:    "Changes are refused. Tags and names still boot.",
-		Names:   "Changes and tags are refused. Only names still boot.",
+		Stale:   "Changes, tags and names are refused. A job starts only with @DIGEST or --stale-ok.",
 	}[s]
 }
 
 // Service is the best that any origin gives, since commands and hosts try them all. One that cannot say may give any.
 func (v View) Service() Service {
-	for _, s := range []Service{Changes, "", Tags, Names} {
+	for _, s := range []Service{Changes, "", Tags, Stale} {
 		if slices.ContainsFunc(v.Origins, func(o Origin) bool { return o.Up && o.Works == s }) {
 			return s
 		}

@@ -44,6 +44,6 @@ type Forgetting struct {
 type Forgotten struct {
 	Host   bool `json:"host"`
 	Origin bool `json:"origin"` // or a witness
-	// HistoryLost says that the farm refuses tags and changes until the operator accepts their loss.
+	// HistoryLost says that the farm refuses names, tags and changes until the operator accepts their loss.
 	HistoryLost bool `json:"history_lost,omitempty"`
 }

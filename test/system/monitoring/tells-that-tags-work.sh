@@ -12,6 +12,6 @@ import json, sys
 sys.exit(sorted(o.get("works", "") for o in json.load(sys.stdin)["origins"] if o["up"] and o.get("problems")) != ["", "names"])'; }
 [ "$CONTROL" = 1 ] || { origin B; await 60 judged || broken "the origins give no verdict"; }
 await 30 "$SB" tag rc1 stable --origins $A || broken tag
-denies_no_tags() { "$SB" farm >said && ! grep -q 'Only names' said; }
+denies_no_tags() { "$SB" farm >said && ! grep -q 'tags and names are refused' said; }
 await 20 denies_no_tags || wrong "a tag has just moved, and farm says: $(grep ^Changes said)"
 right "farm does not say that tags are refused"
