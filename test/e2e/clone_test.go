@@ -12,23 +12,23 @@ import (
 	"swarmboot/test/must"
 )
 
-// The original says nothing after the copy, so only the machine differs. The test has one machine, and changes the ledger's instead.
+// The original says nothing after the copy, so only the machine differs. The test has one machine, and changes host.json's instead.
 func TestACloneAtItsStoppedOriginalsAddressReleasesNothingForIt(t *testing.T) {
 	o, uri, data := withVM(t, 1)
-	ledger, vm := filepath.Join(o.Hosts[0].Data, "host.json"), filepath.Join(o.Hosts[0].Data, "vms", "vm")
+	identityFile, vm := filepath.Join(o.Hosts[0].Data, "host.json"), filepath.Join(o.Hosts[0].Data, "vms", "vm")
 	must.Pass(t, o.Hosts.Stop())
-	original := must.Get(statefile.Read[identity.State](vfs.OS, ledger, 1))
+	original := must.Get(statefile.Read[identity.State](vfs.OS, identityFile, 1))
 	if original.Machine.Boot == "" {
-		t.Fatalf("the ledger does not name its machine: %+v", original)
+		t.Fatalf("host.json does not name its machine: %+v", original)
 	}
 	copied := original
 	copied.Machine = identity.Machine{Boot: "another kernel's", Cards: []string{"another machine's"}}
-	must.Pass(t, errors.Join(os.Rename(vm, o.path("vm")), statefile.Write(vfs.OS, ledger, 1, copied)))
+	must.Pass(t, errors.Join(os.Rename(vm, o.path("vm")), statefile.Write(vfs.OS, identityFile, 1, copied)))
 	o.start(o.Hosts)
 	o.run("rm old")
 	o.run("gc", original.ID)
 
-	must.Pass(t, errors.Join(o.Hosts.Stop(), os.Rename(o.path("vm"), vm), statefile.Write(vfs.OS, ledger, 1, original),
+	must.Pass(t, errors.Join(o.Hosts.Stop(), os.Rename(o.path("vm"), vm), statefile.Write(vfs.OS, identityFile, 1, original),
 		os.RemoveAll(filepath.Join(o.Hosts[0].Data, "cache"))))
 	o.start(o.Hosts)
 	expect(t, dial(t, uri), 0, data)

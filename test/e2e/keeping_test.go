@@ -12,7 +12,7 @@ import (
 	"swarmboot/test/must"
 )
 
-// The folder keeps its inodes, as on a copy of a whole disk. Only the ledger and the VMs are swapped.
+// The folder keeps its inodes, as on a copy of a whole disk. Only host.json and the VMs are swapped.
 func TestACopyOfAWholeDiskDoesNotSpeakForTheOriginal(t *testing.T) {
 	for _, c := range []struct {
 		name               string
@@ -23,27 +23,27 @@ func TestACopyOfAWholeDiskDoesNotSpeakForTheOriginal(t *testing.T) {
 			o := newOperator(t, 2).up()
 			data := o.publish("old", smallImage+"1")
 			host, addr := o.Hosts[0], o.Hosts[0].Addr
-			ledger, vm := filepath.Join(host.Data, "host.json"), filepath.Join(host.Data, "vms", "vm")
+			identityFile, vm := filepath.Join(host.Data, "host.json"), filepath.Join(host.Data, "vms", "vm")
 			must.Pass(t, o.Hosts[1:].Stop())
 			o.eventually("forget "+o.Hosts[1].Addr, "forgot host") // It is refused until both origins have seen the stop.
-			copied := must.Get(os.ReadFile(ledger))
+			copied := must.Get(os.ReadFile(identityFile))
 			if !c.live {
 				must.Pass(t, o.Hosts[:1].Stop())
-				copied = must.Get(os.ReadFile(ledger))
+				copied = must.Get(os.ReadFile(identityFile))
 				o.start(o.Hosts[:1])
 			}
 			uri := o.run("attach old --vm vm")
 			settle()
 			must.Pass(t, o.Hosts[:1].Stop())
-			original := must.Get(os.ReadFile(ledger))
-			must.Pass(t, errors.Join(os.Rename(vm, o.path("vm")), os.WriteFile(ledger, copied, 0o600)))
+			original := must.Get(os.ReadFile(identityFile))
+			must.Pass(t, errors.Join(os.Rename(vm, o.path("vm")), os.WriteFile(identityFile, copied, 0o600)))
 			if c.otherAddress {
 				host.Addr = o.Hosts[1].Addr
 			}
 			o.start(o.Hosts[:1])
 			o.survivesGC(func() {
 				host.Addr = addr
-				must.Pass(t, errors.Join(os.Rename(o.path("vm"), vm), os.WriteFile(ledger, original, 0o600)))
+				must.Pass(t, errors.Join(os.Rename(o.path("vm"), vm), os.WriteFile(identityFile, original, 0o600)))
 			}, uri, data)
 			o.run("detach vm --force")
 			o.until("gc frees it for the original", func() bool { return strings.Contains(o.run("gc --grace 0 --json"), `"images":["old"]`) })

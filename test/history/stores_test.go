@@ -21,7 +21,7 @@ import (
 	"swarmboot/test/must"
 )
 
-// readOnly refuses every change. A Store writes receipts for the damage that it finds, which the origin's journal would not know of.
+// readOnly refuses every change. A Store writes check records for the damage that it finds, which the origin's journal would not know of.
 // The journal's replay would then fail on a file that the origin had opened.
 type readOnly struct{ vfs.FS }
 
@@ -166,8 +166,8 @@ func TestASearchOfADamagedStoreKeepsItsJournalSound(t *testing.T) {
 	f := newFarm(t, s)
 	f.release(0)
 	m, rot := f.origins[0], (&interval{farm: f, next: f.newImage(1)}).rotReusedPiece
-	forgetReceipts := func(m *machine) error { return os.RemoveAll(m.Data + "/checked") }
-	must.Pass(t, m.end(rig.Group.Stop, false), m.change(rot), m.change(forgetReceipts), m.searchStore(f.now(), false))
+	forgetChecks := func(m *machine) error { return os.RemoveAll(m.Data + "/checked") }
+	must.Pass(t, m.end(rig.Group.Stop, false), m.change(rot), m.change(forgetChecks), m.searchStore(f.now(), false))
 	if whole := f.record.Stores[0].Whole; len(whole) > 0 {
 		t.Fatalf("the search found no damage in %v", whole)
 	}

@@ -44,7 +44,7 @@ func (in *Input) watchBehind(w *watch) error {
 				return writableThrough(name, other)
 			}
 		}
-		if attribute(device, "ro") != "1" { // It is itself a writer, so a lease would show no other even if the file were in sight.
+		if attribute(device, "ro") != "1" { // It is itself a writer, so a file lease would show no other even if the file were in sight.
 			w.deleted, err = unix.IoctlLoopGetStatus64(int(w.file.Fd()))
 			return err
 		}
@@ -102,7 +102,7 @@ func (w *watch) refuseLoopWriters() error {
 			return writableThrough(w.file.Name(), device)
 		}
 		// In a container, or once one link is deleted, the path leads nowhere, and another clue must do.
-		if err != nil && !w.leased && !w.isDevice() && mayHave(device, w.info) {
+		if err != nil && !w.noWriter && !w.isDevice() && mayHave(device, w.info) {
 			return fmt.Errorf("%s can be written through /dev/%s, if it is the file that is %s elsewhere; unmount that, and detach it with `losetup -d`. "+
 				"If it is another file, give --sha256", w.file.Name(), filepath.Base(device), path)
 		}

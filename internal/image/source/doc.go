@@ -39,9 +39,9 @@
 // # Writers
 //
 // Renaming a file, linking it and changing its mode all count as changes to it. While a publish runs, QEMU cannot open the image for
-// writing. A writer that stays idle is noticed if it is QEMU, a mount or a loop device. A lease shows any other on this machine, if the publisher
-// is root or the file's owner. It cannot for a device, the file of a writable loop device, NFS, SMB or a layer under overlayfs. Where there is
-// no lease, a writer shows by a write lock, by its descriptor or mapping in /proc, or, if another user hides those, by the file's absolute path
-// among its arguments. A loop device whose file is out of sight, as in a container, needs a checksum. So does a read-only one whose file is deleted.
-// QEMU's FUSE export is refused, so the image behind it must be published.
+// writing. A writer that stays idle is noticed if it is QEMU, a mount or a loop device. A file lease shows any other on this machine, if the
+// publisher is root or the file's owner. It cannot for a device, the file of a writable loop device, NFS, SMB or a layer under overlayfs. Where
+// there is no file lease, a writer shows by a write lock, by its descriptor or mapping in /proc, or, if another user hides those, by the file's
+// absolute path among its arguments. A loop device whose file is out of sight, as in a container, needs a checksum. So does a read-only one whose
+// file is deleted. QEMU's FUSE export is refused, so the image behind it must be published.
 package source

@@ -16,7 +16,7 @@ import (
 // searchTime ends a search that has met a process whose memory is stuck, as on a dead file server. A sound one takes milliseconds.
 const searchTime = 20 * time.Second
 
-// findWriter looks for a writer that no lease can show. It returns the rest of a sentence about the file, or "" if it finds none.
+// findWriter looks for a writer that no file lease can show. It returns the rest of a sentence about the file, or "" if it finds none.
 func (w *watch) findWriter() string {
 	// Only a writer can hold such a lock, which shows to every user, container and client of NFS.
 	if lock := (unix.Flock_t{Type: unix.F_RDLCK}); unix.FcntlFlock(w.file.Fd(), unix.F_OFD_GETLK, &lock) == nil && lock.Type == unix.F_WRLCK {

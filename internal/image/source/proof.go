@@ -115,12 +115,12 @@ func (in *Input) provenFile(ctx context.Context, file *os.File, sum *checksum) (
 // kernelSeesEveryWrite reports whether the kernel has said that nobody has the file open for writing, on a file system
 // where every write by a later opener moves the file's stamp.
 func (w *watch) kernelSeesEveryWrite() bool {
-	return w.leased && fileSystems[w.fileSystem].stampsEveryWrite
+	return w.noWriter && fileSystems[w.fileSystem].stampsEveryWrite
 }
 
 // isLocalAndClosed reports whether the page cache is as good as the disk. That of a local file hides only a direct write
-// that is under way, which the lease has ruled out.
-func (w *watch) isLocalAndClosed() bool { return w.leased && fileSystems[w.fileSystem].local }
+// that is under way, which the file lease has ruled out.
+func (w *watch) isLocalAndClosed() bool { return w.noWriter && fileSystems[w.fileSystem].local }
 
 // stillTime is how long a file that may have an unseen writer must go without a change. Otherwise both readings of a
 // small file could fall between two writes.
@@ -140,14 +140,14 @@ var fileSystems = map[int64]struct {
 	local            bool // Every write passes through this kernel, so its page cache is never stale.
 	stampsEveryWrite bool // The first store through a new shared mapping moves the times too.
 	clones           bool // Files can share blocks, and FIEMAP gives each block one address.
-	needsDelegation  bool // It refuses a lease unless its server has granted one, so a refusal proves no writer.
+	needsDelegation  bool // It refuses a file lease unless its server has granted one, so a refusal proves no writer.
 }{
 	unix.EXT4_SUPER_MAGIC:      {local: true, stampsEveryWrite: true},
 	unix.XFS_SUPER_MAGIC:       {local: true, stampsEveryWrite: true, clones: true},
 	unix.BTRFS_SUPER_MAGIC:     {local: true, stampsEveryWrite: true, clones: true},
 	unix.F2FS_SUPER_MAGIC:      {local: true, stampsEveryWrite: true},
 	unix.TMPFS_MAGIC:           {local: true},
-	unix.OVERLAYFS_SUPER_MAGIC: {local: true}, // Its leases miss mappings, which hold only the file underneath.
+	unix.OVERLAYFS_SUPER_MAGIC: {local: true}, // Its file leases miss mappings, which hold only the file underneath.
 	zfsMagic:                   {local: true},
 	unix.NFS_SUPER_MAGIC:       {needsDelegation: true},
 	unix.CIFS_SUPER_MAGIC:      {needsDelegation: true},

@@ -28,7 +28,7 @@ type watch struct {
 	fileSystem int64
 	before     stamp
 	grace      time.Duration // how long a writer gets to go
-	leased     bool          // The kernel has said that nobody has the file open for writing.
+	noWriter   bool          // The kernel has said that nobody has the file open for writing.
 
 	behind  *watch           // of a loop device's file
 	deleted *unix.LoopInfo64 // names that file, if it is deleted
@@ -91,12 +91,12 @@ func (w *watch) refuseWriters() error {
 	// A writable loop device is itself a writer of its file, so the kernel's word cannot point to another.
 	refusalMeansWriter := !fileSystems[w.fileSystem].needsDelegation && (w.through == "" || attribute(w.through, "ro") == "1")
 	look := func() string {
-		refusal := askForLease(w.file)
-		w.leased = refusal == nil
+		refusal := askForFileLease(w.file)
+		w.noWriter = refusal == nil
 		switch {
 		case refusalMeansWriter && errors.Is(refusal, unix.EAGAIN):
 			return "is open for writing"
-		case w.leased && w.fileSystem != unix.OVERLAYFS_SUPER_MAGIC:
+		case w.noWriter && w.fileSystem != unix.OVERLAYFS_SUPER_MAGIC:
 			return ""
 		}
 		return w.findWriter()
@@ -118,9 +118,9 @@ func (w *watch) outlast(there func() bool) {
 	}
 }
 
-// askForLease returns nil if nobody has a file open for writing, EAGAIN if somebody has, and another error if the
+// askForFileLease returns nil if nobody has a file open for writing, EAGAIN if somebody has, and another error if the
 // kernel will not say. It says so only to the file's owner and to root.
-func askForLease(file *os.File) error {
+func askForFileLease(file *os.File) error {
 	_, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
 	if err == nil {
 		_, err = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_UNLCK) // Keeping it would make writers wait.
@@ -143,7 +143,7 @@ func (in *Input) claim(w *watch) (err error) {
 	return err
 }
 
-// qemuIsWriting takes a reader's locks, and looks for a writer's. Unlike leases, these work on block devices and
+// qemuIsWriting takes a reader's locks, and looks for a writer's. Unlike file leases, these work on block devices and
 // across NFS. On a file system without locks it finds none.
 func qemuIsWriting(file *os.File) bool {
 	for _, at := range []int64{qemuDoes + qemuRead, qemuForbids + qemuWrite, qemuForbids + qemuResize} {

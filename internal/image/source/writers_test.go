@@ -114,7 +114,7 @@ func TestALoopDeviceWhoseFileIsDeletedNeedsAChecksum(t *testing.T) {
 	mustDownload(t, Request{Path: device, SHA256: new(piece.Sum(data))}, data)
 }
 
-func TestAnIdleWriterIsFoundWhereNoLeaseShowsIt(t *testing.T) {
+func TestAnIdleWriterIsFoundWhereNoFileLeaseShowsIt(t *testing.T) {
 	t.Parallel()
 	data := imagetest.Content(1, 1<<20+3*sectorSize)
 	open := func(path string) func() error { return must.Get(os.OpenFile(path, os.O_WRONLY, 0)).Close }

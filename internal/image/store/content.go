@@ -50,8 +50,8 @@ func (c Content) Tally(name piece.Name) uint64 { return xxh3.HashSeed(c.Hash[:],
 // checksumOf stands for stored bytes that have been verified. Only damage can change them, so XXH3 will do.
 func checksumOf(stored []byte) key { return xxh3.Hash128(stored).Bytes() }
 
-// sealOf records that the stored bytes with a checksum were seen to have this name and this content.
+// attestationOf records that the stored bytes with a checksum were seen to have this name and this content.
 // While it still matches, they need not be hashed or decoded again.
-func sealOf(name piece.Name, checksum key, c Content) key {
+func attestationOf(name piece.Name, checksum key, c Content) key {
 	return keyOf(sha256.Sum256(append(append(append(make([]byte, 0, 80), name[:]...), c.Hash[:]...), checksum[:]...)))
 }

@@ -100,8 +100,8 @@ type nominee struct {
 // It is safe for concurrent use, and quickest for hundreds at once.
 func (f *Finder) Find(contents ...Content) []Found { return f.find(contents, false) }
 
-// find takes the word of a row's seal if bySeal is set, and then reads only the pieces that have no sums or are suspect.
-func (f *Finder) find(contents []Content, bySeal bool) []Found {
+// find takes the word of a row's attestation if byAttestation is set, and then reads only the pieces that have no sums or are suspect.
+func (f *Finder) find(contents []Content, byAttestation bool) []Found {
 	buf := piece.NewBuffer(piece.BufferSize)
 	defer piece.Recycle(buf)
 	finds, untried := make([]Found, len(contents)), make([]entries, len(contents))
@@ -117,7 +117,7 @@ func (f *Finder) find(contents []Content, bySeal bool) []Found {
 		if len(round) == 0 {
 			return finds
 		}
-		f.readRows(round, buf, bySeal)
+		f.readRows(round, buf, byAttestation)
 		f.check(round, contents, finds)
 	}
 }
@@ -170,9 +170,10 @@ func (f *Finder) check(round []nominee, contents []Content, finds []Found) {
 	for i, known := range f.table.entries.findEach(len(round), func(i int) key { return keyOf(round[i].row.name) }) {
 		n := &round[i]
 		if e := (entry{keyOf(n.row.name), location{n.place.pack, n.row.offset, n.row.size}}); slices.Contains(known, e) {
-			sealed := n.sum != key{} && n.row.seal == sealOf(n.row.name, sumOf(e.key, n.sum), contents[n.asked]) && f.store.anySound(entries{e})
-			finds[n.asked] = Found{piece.Ref{Name: n.row.name, Size: n.row.size}, sealed}
-			if !sealed {
+			attested := n.sum != key{} && n.row.attestation == attestationOf(n.row.name, sumOf(e.key, n.sum), contents[n.asked]) &&
+				f.store.anySound(entries{e})
+			finds[n.asked] = Found{piece.Ref{Name: n.row.name, Size: n.row.size}, attested}
+			if !attested {
 				listed, copies = append(listed, n), append(copies, e)
 			}
 		}
@@ -180,7 +181,7 @@ func (f *Finder) check(round []nominee, contents []Content, finds []Found) {
 	// After an error the rest are not held, so they are sent again.
 	sound, _ := f.inspection.checkWith(context.Background(), copies, func(i int, stored []byte) bool {
 		row, c, found := listed[i].row, contents[listed[i].asked], &finds[listed[i].asked]
-		if row.seal == sealOf(row.name, checksumOf(stored), c) {
+		if row.attestation == attestationOf(row.name, checksumOf(stored), c) {
 			found.Held = true
 			return true
 		}

@@ -48,8 +48,8 @@ func TestNoDamageToAPackMakesTheFinderWrong(t *testing.T) {
 		damaged := bytes.Clone(pack)
 		damaged[at] ^= 1
 		must.Pass(t, vfs.ReplaceFile(s.fs, path, damaged, 0o666))
-		want, sealAt := piece.Ref{}, len(stored)+unsealedRowBytes
-		if at >= sealAt && at < len(stored)+rowBytes { // without its seal, a piece is checked in full
+		want, attestationAt := piece.Ref{}, len(stored)+unattestedRowBytes
+		if at >= attestationAt && at < len(stored)+rowBytes { // without its attestation, a piece is checked in full
 			want = piece.Ref{Name: piece.Sum(stored), Size: uint32(len(stored))}
 		}
 		if got := find(t, open(t, s.fs, "store"), Describe(plain)); got != want {
@@ -58,7 +58,7 @@ func TestNoDamageToAPackMakesTheFinderWrong(t *testing.T) {
 	}
 }
 
-func TestASealedPieceIsNotDecodedAgain(t *testing.T) {
+func TestAnAttestedPieceIsNotDecodedAgain(t *testing.T) {
 	s, undecodable, content := open(t, crashfs.New(1), "store"), []byte{200, 1, 2}, Describe([]byte("plain"))
 	w, err := s.NewWriter()
 	must.Pass(t, err)

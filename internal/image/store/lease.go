@@ -51,17 +51,17 @@ func (l *Lease) Find(contents ...Content) []Found { return l.find(contents, fals
 // when it was written. It may have rotted since, which the Proof would show.
 func (l *Lease) FindUnread(contents ...Content) []Found { return l.find(contents, true) }
 
-func (l *Lease) find(contents []Content, bySeal bool) []Found {
+func (l *Lease) find(contents []Content, byAttestation bool) []Found {
 	l.store.collecting.RLock()
 	defer l.store.collecting.RUnlock()
-	finds := l.finder.find(contents, bySeal)
+	finds := l.finder.find(contents, byAttestation)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, found := range finds {
 		if found.Held {
 			l.pieces[keyOf(found.Ref.Name)] = struct{}{}
 		}
-		if found.Held && bySeal {
+		if found.Held && byAttestation {
 			l.unread = append(l.unread, keyOf(found.Ref.Name))
 		}
 	}

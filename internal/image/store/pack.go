@@ -14,25 +14,25 @@ import (
 )
 
 // A pack file is pieces back to back, then one row for each, then the row count, packMagic and the version.
-// Rows carry no checksum: a piece is checked against its name or its seal whenever it is read, so a
+// Rows carry no checksum: a piece is checked against its name or its attestation whenever it is read, so a
 // damaged row costs only its own piece.
 const (
 	packSuffix  = ".pack"
 	packMagic   = "swbpack"
 	packVersion = '2'
-	rowBytes    = unsealedRowBytes + len(key{})
+	rowBytes    = unattestedRowBytes + len(key{})
 	footerBytes = 4 + len(packMagic) + 1
 	maxPackRows = 1 << 20 // bounds the memory that a damaged count can ask for
 
-	unsealedVersion  = '1'
-	unsealedRowBytes = len(piece.Name{}) + len(key{}) + 4 + 4
+	unattestedVersion  = '1'
+	unattestedRowBytes = len(piece.Name{}) + len(key{}) + 4 + 4
 )
 
 type packRow struct {
 	name         piece.Name
 	hint         key // see Content
 	offset, size uint32
-	seal         key // see sealOf; zero in version 1
+	attestation  key // see attestationOf; zero in version 1
 
 	place place // where the row itself was read from
 }
@@ -44,7 +44,7 @@ func parseRow(data []byte, from place) (row packRow) {
 	data = data[copy(row.name[:], data):]
 	data = data[copy(row.hint[:], data):]
 	row.offset, row.size, row.place = binary.BigEndian.Uint32(data), binary.BigEndian.Uint32(data[4:]), from
-	copy(row.seal[:], data[8:from.size-uint32(len(row.name)+len(row.hint))])
+	copy(row.attestation[:], data[8:from.size-uint32(len(row.name)+len(row.hint))])
 	return row
 }
 
@@ -63,7 +63,7 @@ func appendPackTable(data []byte, rows []packRow) []byte {
 	for _, row := range rows {
 		data = append(append(data, row.name[:]...), row.hint[:]...)
 		data = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(data, row.offset), row.size)
-		data = append(data, row.seal[:]...)
+		data = append(data, row.attestation[:]...)
 	}
 	return append(binary.BigEndian.AppendUint32(data, uint32(len(rows))), packMagic+string(packVersion)...)
 }
@@ -94,7 +94,7 @@ func readTable(file vfs.File, path string) ([]packRow, int64, error) {
 	if magic == packMagic && version > packVersion && version <= '9' {
 		return nil, size, fmt.Errorf("%s has version %c; this Swarmboot reads up to version %c", path, version, packVersion)
 	}
-	width := map[byte]int64{unsealedVersion: int64(unsealedRowBytes), packVersion: int64(rowBytes)}[version]
+	width := map[byte]int64{unattestedVersion: int64(unattestedRowBytes), packVersion: int64(rowBytes)}[version]
 	dataBytes := size - int64(footerBytes) - count*width
 	if magic != packMagic || width == 0 || count > maxPackRows || dataBytes < 0 || size > math.MaxUint32 {
 		return nil, size, fmt.Errorf("%s is %w: it does not end with a table of pieces", path, ErrDamaged)

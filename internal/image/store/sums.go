@@ -9,7 +9,7 @@ import (
 	"swarmboot/internal/platform/vfs"
 )
 
-// A pack's sums are a file with sumsMagic, and then a sum for each of the pack's rows. With them, a row's seal can be checked
+// A pack's sums are a file with sumsMagic, and then a sum for each of the pack's rows. With them, a row's attestation can be checked
 // without reading its piece, and a piece that is read needs no SHA-256. Like a check record, they vouch for nothing by themselves and are
 // never synced: a sum that is wrong or lost costs only that reading or hashing.
 const (

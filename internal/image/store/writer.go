@@ -30,10 +30,10 @@ const (
 // Writer adds pieces to a store. Before Commit, only ReadIncoming finds them. Adding is safe for concurrent use.
 // A piece that the store already has is stored again, which is how a damaged one is repaired.
 type Writer struct {
-	store   *Store
-	release func()
-	turns   chan struct{}  // one for each pack being appended to
-	sealing errgroup.Group // full packs being synced
+	store     *Store
+	release   func()
+	turns     chan struct{}  // one for each pack being appended to
+	finishing errgroup.Group // full packs being synced
 
 	usesReserve bool // it is gc's, which may take the last of the room
 
@@ -92,7 +92,7 @@ func (s *Store) NewWriter() (*Writer, error) {
 	}
 	w := &Writer{store: s, release: sync.OnceFunc(release), added: map[key]incoming{},
 		turns: make(chan struct{}, maxOpenPacks)}
-	w.sealing.SetLimit(8)
+	w.finishing.SetLimit(8)
 	s.writers.Store(w, nil)
 	return w, nil
 }
@@ -115,14 +115,14 @@ func (w *Writer) Add(name piece.Name, stored []byte) error {
 func (w *Writer) AddEncoded(name piece.Name, stored []byte, content Content) error {
 	w.tally.Add(content.Tally(name))
 	checksum := checksumOf(stored)
-	seal := sealOf(name, checksum, content)
+	attestation := attestationOf(name, checksum, content)
 	w.turns <- struct{}{}
 	defer func() { <-w.turns }()
 	p, err := w.packFor(name)
 	if p == nil {
 		return err
 	}
-	p.rows = append(p.rows, packRow{name: name, hint: content.Hint, seal: seal, offset: uint32(p.size()), size: uint32(len(stored))})
+	p.rows = append(p.rows, packRow{name: name, hint: content.Hint, attestation: attestation, offset: uint32(p.size()), size: uint32(len(stored))})
 	p.sums = append(p.sums, sumOf(keyOf(name), checksum))
 	at := incoming{p, p.size(), int64(len(stored))}
 	p.append(stored)
@@ -136,7 +136,7 @@ func (w *Writer) AddEncoded(name piece.Name, stored []byte, content Content) err
 		}
 	}
 	if p.size() >= w.store.packBytes || len(p.rows) == maxPackRows {
-		w.seal(p)
+		w.finishPack(p)
 		return err
 	}
 	w.mu.Lock()
@@ -188,9 +188,9 @@ func (w *Writer) fail(err error) (earlier error) {
 	return earlier
 }
 
-// seal finishes a pack in the background.
-func (w *Writer) seal(p *openPack) {
-	w.sealing.Go(func() error {
+// finishPack finishes a pack in the background.
+func (w *Writer) finishPack(p *openPack) {
+	w.finishing.Go(func() error {
 		p.append(appendPackTable(nil, p.rows))
 		if err := errors.Join(p.flush(), p.syncing.Wait(), p.file.Sync(), p.file.Close()); err != nil {
 			_ = w.fail(err)
@@ -203,10 +203,10 @@ func (w *Writer) seal(p *openPack) {
 func (w *Writer) Commit() error {
 	defer w.Abort()
 	for _, p := range w.idle {
-		w.seal(p)
+		w.finishPack(p)
 	}
 	w.idle = nil
-	_ = w.sealing.Wait() // errors go to w.err
+	_ = w.finishing.Wait() // errors go to w.err
 	if err := w.fail(errWriterClosed); err != nil {
 		return err
 	}
@@ -238,7 +238,7 @@ func (w *Writer) Abort() {
 		_ = p.syncing.Wait()
 		p.file.Close()
 	}
-	_ = w.sealing.Wait()
+	_ = w.finishing.Wait()
 	for _, p := range w.packs {
 		_ = w.store.fs.Remove(w.store.path(incomingDir, p.name)) // or the next publish or gc will
 	}

@@ -42,7 +42,7 @@ type machine struct {
 
 	server   server // nil while killed
 	queue    sendqueue.Sites
-	checking bool // a look for overdue receipts is scheduled
+	checking bool // a look for overdue acknowledgements is scheduled
 	conns    []*conn
 
 	paused, deaf, mute, lying bool

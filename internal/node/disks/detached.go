@@ -92,7 +92,7 @@ func (d *DetachedVMs) save() {
 // List returns the figures, oldest first.
 func (d *DetachedVMs) List() []originapi.VM { return d.saved.Get().VMs }
 
-// HeardBy implements originapi.Receipts.
+// HeardBy implements originclient.HeardTimes.
 func (d *DetachedVMs) HeardBy(origin string) time.Time {
 	if heard := d.saved.Get().Heard[origin]; !heard.After(time.Now()) { // the clock may have been set back
 		return heard
@@ -100,7 +100,7 @@ func (d *DetachedVMs) HeardBy(origin string) time.Time {
 	return time.Time{}
 }
 
-// NoteHeard implements originapi.Receipts.
+// NoteHeard implements originclient.HeardTimes.
 func (d *DetachedVMs) NoteHeard(origin string, before time.Time) {
 	was := d.HeardBy(origin)
 	// The time names the last such VM, so that a restarted origin can tell whether it still has that one.

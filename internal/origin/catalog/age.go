@@ -18,7 +18,7 @@ type Dispute struct {
 	Clock time.Duration `json:"clock"` // the farm's, then
 }
 
-// checkDate is part of the first binding of a publish. The publisher's clock and the earlier images are the witnesses.
+// checkDate is part of the first binding of a publish. The publisher's clock and the earlier images are the evidence.
 func (s *State) checkDate(b Binding) {
 	latest := b.Dated
 	for _, name := range s.Names {
@@ -34,7 +34,7 @@ func (s *State) checkDate(b Binding) {
 	}
 }
 
-// age is the least time that can have passed since an image's publish. The farm's clock outweighs a witness that was far ahead.
+// age is the least time that can have passed since an image's publish. The farm's clock outweighs a date that was far ahead.
 func (s *State) age(image store.Record, now time.Time) time.Duration {
 	age := now.Sub(image.Published)
 	if dispute, disputed := s.Disputes[image.Name]; disputed {

@@ -99,12 +99,12 @@ func (w *Watcher) snapshot(query originapi.WatchQuery, key keys.Trust) (View, []
 		}
 		countWarmth(warmth, h.Report.Images)
 	}
-	// One witness is too few where there can be two: a host on a bad link suspects everyone.
-	witnesses := min(2, max(1, up-1))
+	// One accuser is too few where there can be two: a host on a bad link suspects everyone.
+	accusers := min(2, max(1, up-1))
 	vms, copies := append(make([]*VM, 0, len(w.ended)+attached), w.ended...), make([]VM, 0, attached)
 	for _, h := range w.hosts {
 		out := Host{Addr: h.Addr, Name: h.Report.Hostname, Site: h.Site, Rack: h.Rack, VMs: len(h.vms)}
-		out.State, out.Why = h.state(suspectedBy[h.Addr], witnesses, key)
+		out.State, out.Why = h.state(suspectedBy[h.Addr], accusers, key)
 		for _, vm := range h.vms {
 			copies = append(copies, *vm)
 			copied := &copies[len(copies)-1]
@@ -124,7 +124,7 @@ func (w *Watcher) snapshot(query originapi.WatchQuery, key keys.Trust) (View, []
 func (h *host) serves() bool { return !h.Down && h.Drain != grid.Drained }
 
 // state is the most pressing thing about a host, and why if that is trouble.
-func (h *host) state(suspectedBy, witnesses int, originsKey keys.Trust) (State, string) {
+func (h *host) state(suspectedBy, accusers int, originsKey keys.Trust) (State, string) {
 	ago := func(t time.Time) time.Duration { return time.Since(t).Round(time.Second) }
 	var waiting time.Duration
 	for _, vm := range h.vms {
@@ -151,7 +151,7 @@ func (h *host) state(suspectedBy, witnesses int, originsKey keys.Trust) (State, 
 		return Slow, fmt.Sprintf("a read has waited for %s, on %s", Span(waiting), cmp.Or(strings.Join(h.Report.Awaited, " and "), "its disk, or no source can be reached"))
 	case time.Since(h.Paused) < health.Memory:
 		return Slow, fmt.Sprintf("its node was paused for %.0f s, %v ago", h.PausedFor.Seconds(), ago(h.Paused))
-	case suspectedBy >= witnesses:
+	case suspectedBy >= accusers:
 		return Slow, fmt.Sprintf("suspected by %d of its neighbours", suspectedBy)
 	case time.Since(h.SlowRead) < health.Memory:
 		return Slow, fmt.Sprintf("a read took over 2 s, %v ago%s", ago(h.SlowRead), h.culprit())

@@ -40,8 +40,8 @@ type Follower struct {
 	Known []grid.Member
 	// Report is called about once a second for each origin, perhaps concurrently.
 	Report func() originapi.Report
-	// Receipts may be nil.
-	Receipts HeardTimes
+	// Heard may be nil.
+	Heard HeardTimes
 	// OnRoster receives each new roster, sorted by address, with Self always up. It may keep the slice.
 	OnRoster func([]grid.Member)
 	// OnImages receives the newest images, oldest first, when an origin first speaks and whenever they change.
@@ -113,8 +113,8 @@ func (f *following) keepSaved(ctx context.Context) {
 
 func (f *following) follow(ctx context.Context, origin string) {
 	backoff, complaint, told := checkInBackoff(0), "", new(heardReports)
-	if f.Receipts != nil {
-		told.heard, told.onHeard = f.Receipts.HeardBy(origin), func(before time.Time) { f.Receipts.NoteHeard(origin, before) }
+	if f.Heard != nil {
+		told.heard, told.onHeard = f.Heard.HeardBy(origin), func(before time.Time) { f.Heard.NoteHeard(origin, before) }
 	}
 	heard := sync.OnceFunc(func() {
 		left := f.unheard.Add(-1)
@@ -124,8 +124,8 @@ func (f *following) follow(ctx context.Context, origin string) {
 	})
 	returning := false
 	for {
-		if f.Receipts != nil {
-			told.detached = f.Receipts.HeardBy(origin)
+		if f.Heard != nil {
+			told.detached = f.Heard.HeardBy(origin)
 		}
 		err := f.checkIn(ctx, origin, returning, told, func() {
 			heard()

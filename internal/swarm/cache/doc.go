@@ -19,7 +19,7 @@
 // # Invariants
 //
 //   - Bytes from the disk are checked before they are returned. The first check of a recovered piece is its SHA-256. Other checks use
-//     a faster checksum, which was made from bytes known to be right and never leaves memory: see package seal.
+//     a faster checksum, which was made from bytes known to be right and never leaves memory: see package quicksum.
 //   - Only durable pieces are advertised, so a power loss does not make the host's advertisements false.
 //   - A segment whose sync has failed is discarded. The kernel may have dropped its pages, and a second sync would not report that.
 //   - Put never waits for the disk. When the disk falls behind, [Cache.Congested] asks prefetch to pause, and then pieces are dropped.

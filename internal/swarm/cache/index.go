@@ -2,7 +2,7 @@ package cache
 
 import (
 	"swarmboot/internal/image/piece"
-	"swarmboot/internal/swarm/cache/seal"
+	"swarmboot/internal/swarm/cache/quicksum"
 )
 
 // PieceCost is the most memory that a piece on disk takes: its entry, and a slot of a map that has just doubled.
@@ -11,14 +11,14 @@ const PieceCost = 104
 // entry is a piece on disk. A cache may have millions, so it is small, and has no pointer for the collector to follow.
 type entry struct {
 	name   piece.Name
-	tag    seal.Tag // valid if sealed; made from bytes known to hash to name
-	used   tick     // at the last Put or Get
+	sum    quicksum.Sum // valid if summed; made from bytes known to hash to name
+	used   tick         // at the last Put or Get
 	offset uint32
 	size   uint32
 	worth  Worth
 	live   bool // the index leads here
-	sealed bool
-	// durable implies live and sealed.
+	summed bool
+	// durable implies live and summed.
 	durable bool
 }
 

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"swarmboot/internal/image/piece"
-	"swarmboot/internal/swarm/cache/seal"
+	"swarmboot/internal/swarm/cache/quicksum"
 )
 
 const (
@@ -76,27 +76,27 @@ func (c *Cache) Recheck(name piece.Name) {
 		}
 	} else if written {
 		if stored := c.readWithTimeout(e, true); stored != nil {
-			e.sealed = false
+			e.summed = false
 			c.check(e, stored)
 		}
 	}
 }
 
 // check reports whether bytes from the disk are e's, and drops e if not.
-// Without a seal it takes the SHA-256, and seals e so that later checks are cheap.
+// Without a checksum it takes the SHA-256, and gives e a checksum so that later checks are cheap.
 func (c *Cache) check(e found, stored []byte) bool {
 	switch {
-	case e.sealed && seal.Of(stored) == e.tag:
+	case e.summed && quicksum.Of(stored) == e.sum:
 		return true
-	case e.sealed || piece.Sum(stored) != e.name:
+	case e.summed || piece.Sum(stored) != e.name:
 		c.damaged(e.place)
 		return false
 	}
-	tag := seal.Of(stored)
+	sum := quicksum.Of(stored)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if live := c.at(e.place); live != nil {
-		live.tag, live.sealed = tag, true
+		live.sum, live.summed = sum, true
 	}
 	return true
 }

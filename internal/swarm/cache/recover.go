@@ -114,7 +114,7 @@ func (c *Cache) reverifySome(s *segment, from, to int, buf []byte) (slot int) {
 			e.entry = *live
 		}
 		c.mu.Unlock()
-		if !e.live || e.sealed { // a reader has hashed it
+		if !e.live || e.summed { // a reader has hashed it
 			continue
 		}
 		stored := buf[:e.size]

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"swarmboot/internal/image/piece"
-	"swarmboot/internal/swarm/cache/seal"
+	"swarmboot/internal/swarm/cache/quicksum"
 )
 
 const (
@@ -27,9 +27,9 @@ type writer struct {
 	undeleted     []string
 	failing       bool // the last write failed
 	data, table   []byte
-	tags          []seal.Tag // of the pieces in data
-	bufferedSince time.Time  // when the buffer last stopped being empty
-	lot           *lot       // is being filled; may be nil
+	sums          []quicksum.Sum // of the pieces in data
+	bufferedSince time.Time      // when the buffer last stopped being empty
+	lot           *lot           // is being filled; may be nil
 }
 
 func newWriter(c *Cache) *writer {
@@ -217,14 +217,14 @@ func (w *writer) gather(worth Worth, batch []*held, start int64, direct bool) (n
 	if direct {
 		enough = writeBatch
 	}
-	w.data, w.table, w.tags = slices.Grow(w.data[:0], writeBatch+piece.MaxStored+blockSize), w.table[:0], w.tags[:0]
+	w.data, w.table, w.sums = slices.Grow(w.data[:0], writeBatch+piece.MaxStored+blockSize), w.table[:0], w.sums[:0]
 	for ; n < len(batch); n++ {
 		h, at := batch[n], len(w.data)
 		if n > 0 && (at >= enough || start+int64(at) >= w.segmentSize) {
 			break
 		}
 		w.data = append(w.data, h.stored...)
-		w.tags = append(w.tags, seal.Of(w.data[at:]))
+		w.sums = append(w.sums, quicksum.Of(w.data[at:]))
 		// Only the writer moves the clock, so it reads it without the lock.
 		r := record{name: h.name, worth: worth, offset: uint32(start) + uint32(at), size: uint32(len(h.stored)), clock: w.clock + uint64(len(w.data))}
 		w.table = r.appendTo(w.table)
@@ -240,7 +240,7 @@ func (w *writer) commit(s *segment, pieces []*held, offset, size int64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for i, h := range pieces {
-		e := entry{name: h.name, tag: w.tags[i], sealed: true, offset: uint32(offset), size: uint32(len(h.stored)), worth: h.worth}
+		e := entry{name: h.name, sum: w.sums[i], summed: true, offset: uint32(offset), size: uint32(len(h.stored)), worth: h.worth}
 		w.clock += uint64(e.size)
 		w.writing -= int64(e.size)
 		offset += int64(e.size)

@@ -96,7 +96,7 @@ func newPod(seed uint64, rows []*row) *pod {
 		candidates[i], speeds[i] = r.candidate, r.mbit
 		p.weight += r.weight
 	}
-	p.mbit, p.delegates = pace(speeds, min(witnesses(len(rows)), len(rows))), elect(candidates)
+	p.mbit, p.delegates = pace(speeds, min(backers(len(rows)), len(rows))), elect(candidates)
 	if len(rows) == 1 {
 		p.deal = rows[0].deal
 	}

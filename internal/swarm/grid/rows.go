@@ -29,7 +29,7 @@ func newRow(name string, members []Member) *row {
 			speeds[i] = m.Mbit
 		}
 	}
-	r.mbit = pace(speeds, witnesses(len(members)))
+	r.mbit = pace(speeds, backers(len(members)))
 	players := make([]player, len(members))
 	for i, m := range members {
 		if serves(m) {

@@ -108,7 +108,7 @@ func newRunners(candidates []candidate) []runner {
 	for i, c := range candidates {
 		speeds[i] = c.mbit
 	}
-	// Each candidate's pace has several witnesses already, so one of a few candidates may set the pace of all.
+	// Each candidate's pace is backed by several hosts already, so one of a few candidates may set the pace of all.
 	mbit := pace(speeds, len(candidates)/4+1)
 	runners, total := make([]runner, len(candidates)), 0.0
 	for i, c := range candidates {

@@ -5,16 +5,16 @@ import "slices"
 // fullWeight is the weight of a host that keeps its row's pace. Nobody has more.
 const fullWeight = 4
 
-// witnesses is how many of n hosts must be as fast as their pace. It is more than the tenth that may be faulty, and never one alone.
+// backers is how many of n hosts must be as fast as their pace. It is more than the tenth that may be faulty, and never one alone.
 // From six hosts on it is at least three, so two that overstate their speeds never get three times their equal shares.
-func witnesses(n int) int { return max(2, min(3, n/2), n/10+1) }
+func backers(n int) int { return max(2, min(3, n/2), n/10+1) }
 
 // pace returns the highest speed that so many have reached, or 0 if fewer are known.
-func pace(speeds []int, witnesses int) int {
-	if len(speeds) < witnesses {
+func pace(speeds []int, backers int) int {
+	if len(speeds) < backers {
 		return 0
 	}
-	return slices.Sorted(slices.Values(speeds))[len(speeds)-witnesses]
+	return slices.Sorted(slices.Values(speeds))[len(speeds)-backers]
 }
 
 // weigh compares a speed with the pace. The steps are wide, so that the errors of measuring seldom move a share.

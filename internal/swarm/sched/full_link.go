@@ -32,7 +32,7 @@ func (s *Scheduler) watchOwnLink() {
 	full := false
 	if s.behind || relaysLate {
 		full = s.linkIsFull()
-		s.seekWitnesses()
+		s.seekSecondOpinions()
 	}
 	s.ownLink.overrun = full && relaysLate
 	short, wait := full && s.behind, readHedgeDelay
@@ -78,8 +78,8 @@ func (s *Scheduler) linkIsFull() bool {
 	return slow > max(quick, slowOrigins, 1)
 }
 
-// seekWitnesses pings two neighbours while an origin's answers queue. A root, or a host that all relays turn away, hears from nobody else.
-func (s *Scheduler) seekWitnesses() {
+// seekSecondOpinions pings two neighbours while an origin's answers queue. A root, or a host that all relays turn away, hears from nobody else.
+func (s *Scheduler) seekSecondOpinions() {
 	if slow, _ := s.answers(isOrigin, fullQueue+s.slack); slow == 0 {
 		return
 	}

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # X197: Promises U1 and U2: `backup` checks the copy, and one that is not whole exits 75.
 # Four bytes of yesterday's backup rot. Today's `backup --reuse` of a sound store links that pack, says "checked", and exits 0.
-# Cause: Backup.addPack (internal/image/store/backup.go) links the pack's receipt too, so ScrubDue skips it for three days.
+# Cause: Backup.addPack (internal/image/store/backup.go) links the pack's check record too, so ScrubDue skips it for three days.
 # CONTROL=1 leaves out the rot.
 . "${LIB:?}/preamble.bash"
 SIZE=2M

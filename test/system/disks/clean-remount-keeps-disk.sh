@@ -2,7 +2,7 @@
 # N806: P5 as released ("An acknowledged write survives the node's death"; a disk is refused if it "has lost flushed data"), and L7: the node is killed, its
 # file system is unmounted cleanly and mounted again, and the node starts. The guest had flushed every write, and nothing is lost. 0.3.0 serves the disk
 # again. Now the guest has lost it for as long as it lives, which the new wording of P5 allows. No data is lost: the disk is served once the guest has ended.
-# Cause: N290's fix refuses on any receipt of another mounting, even if all writes were flushed.
+# Cause: N290's fix refuses on any watermark of another mounting, even if all writes were flushed.
 # CONTROL=1 leaves out the new mounting.
 . "${LIB:?}/preamble.bash"
 truncate -s 2G d.img; mkfs.ext4 -q d.img; mkdir fs

@@ -2,7 +2,7 @@
 # N842: Promise 5, W2, W4 ("So is one whose device has lost acknowledged writes since the host last started, however the node ended"). N1 and N290 are back for a node that
 # cannot read the boot ID, as under systemd's ProcSubset=pid. The device loses an acknowledged write, and the node restarts. The guest's flush succeeds, and it reads
 # older data with no error. The node logs no warning about its set-up. CASE=remount crashes the file system and mounts it again instead.
-# Cause: overlay/receipt.go, findReceipts, ignores every receipt when the boot ID is "", and overlay.go turns on writeThrough (N421's fix) only for a hidden mounting.
+# Cause: the overlay ignores every watermark when the boot ID is "", and overlay.go turns on writeThrough (N421's fix) only for a hidden mounting.
 # CONTROL=1 leaves /proc whole.
 . "${LIB:?}/preamble.bash"
 in_python <<'PY'

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # X102, promise 5: "The node refuses a disk that has lost flushed data." While the node is stopped, a disk's folder is replaced by an
 # older copy. Its guest, which has stayed up, reconnects, and reads old bytes where it had flushed new ones, with no error.
-# Cause: the receipt of acknowledged writes is inside that folder (internal/disk/overlay), so it goes back with the data.
+# Cause: the watermark of acknowledged writes is inside that folder (internal/disk/overlay), so it goes back with the data.
 # CONTROL=1 replaces the folder by a copy of the same age.
 . "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1; sb attach rc1 --vm vm || broken attach; mkfifo commands

@@ -2,7 +2,7 @@
 # N1652: Promise F4: `drain --undo` brings a host back, and after `drain --leave` gc spares nothing for it.
 # `drain --leave` exits 75 while the origin is down, and the operator undoes it. The host is up again, but from then on gc spares every
 # image of that time for a "host that is down" at its address, and `gc --keep-last` removes none. That lasts even after a --leave succeeds.
-# Cause: Ledger.rejoin (internal/origin/catalog/departure.go) drops the old ID and its secret although no origin has heard that it left,
+# Cause: a host that rejoins (internal/node/identity) drops the old ID and its secret although no origin has heard that it left,
 # and gives the new ID no Former, so nothing can ever release the old one.
 . "${LIB:?}/preamble.bash"
 SIZE=2M MEMORY=256MiB PROBE=vms

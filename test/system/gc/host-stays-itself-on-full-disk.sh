@@ -2,7 +2,7 @@
 # N1651: C11, C14, T2: gc frees a removed image that no disk uses, and a host is a new one only if its folder was emptied, copied, restored or moved.
 # A node restarts on a full disk, and room returns while its connection to one origin is held up for 3 s. That origin calls it a copy, so it
 # takes a new ID. The old ID keeps its images for ever, and gc says that they are "still in use" on a host that is up and has no disk.
-# Cause: originapi/follow.go, checkIn makes its Hello before it dials. That one's trail lacks this run (catalog/ledger.go, load), the log has
+# Cause: originapi/follow.go, checkIn makes its Hello before it dials. That one's trail lacks this run (node/identity, load), the log has
 # since heard the saved trail, and Catalog.note (catalog/hearing.go) takes the same process's older statement for a clone's.
 . "${LIB:?}/preamble.bash"
 origins=10.9.0.1:7400,10.9.0.1:7402

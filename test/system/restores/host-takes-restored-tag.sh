@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # X137, docs/origins.md: after a restore and `forget --lost-history`, the farm gives tags again. In the backup, latest is at rc1,
 # which was removed later. The farm lists and exports latest, but a host that heard of the removal exits 75 for it, for ever.
-# Cause: the host's Ledger (isRemoved in internal/origin/catalog/ledger.go) keeps removals over a pardon, and tells no origin of them.
+# Cause: the host's identity (internal/node/identity) keeps removals over a pardon, and tells no origin of them.
 # CONTROL=1 leaves out the rm.
 . "${LIB:?}/preamble.bash"
 farm $A; origin A; node 1; pub rc1 --tag latest; sb run latest -- true && sb backup --store sA --out backup || broken backup; pub rc2 --tag latest

@@ -2,7 +2,7 @@
 # N663: I11 (publish refuses a file that a loop device has open for writing). The host has disk.raw loop-mounted, and has just written files into it.
 # `publish` runs in a container, which has the folder as a volume under another path. It exits 0, and the name is bound for good to a dirty file system without those files.
 # The cause: writableLoopDevice (internal/image/source/writers.go) finds a loop device's file by the path in /sys, and takes one that it cannot stat for another file.
-# exposeMappedWrites learns from the refused lease that the file is open for writing, and goes on.
+# exposeMappedWrites learns from the refused file lease that the file is open for writing, and goes on.
 # CONTROL=1 gives the volume the host's path.
 . "${LIB:?}/preamble.bash"
 in_python <<'PY'

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # X118, I11: a half-written disk was published through a writable loop device while its file's writer is idle.
-# Cause: the device itself has the file open for writing, so the kernel's refusal of a lease shows no other writer.
+# Cause: the device itself has the file open for writing, so the kernel's refusal of a file lease shows no other writer.
 # CONTROL=1 makes the device read-only.
 . "${LIB:?}/preamble.bash"
 exec 7>disk.raw; head -c 2M /dev/urandom >&7; truncate -s 4M disk.raw

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # X118, I11: a half-written disk was published while its writer was idle, if the file was another user's or lay under an overlayfs.
-# Cause: only a lease was asked for. The finished file must pass, in a container too. CONTROL=1 leaves the writers out.
+# Cause: only a file lease was asked for. The finished file must pass, in a container too. CONTROL=1 leaves the writers out.
 . "${LIB:?}/preamble.bash"
 chmod 755 . && chmod 644 sb.toml && cp "$SB" sb && mkdir -m 777 stores && mkdir low empty fs || broken folders
 # The size is odd, since a user who cannot ask a loop device for its file takes any of the same size for a writer.

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # N373: I11 (a file that changes while it is read is refused), as N55, but on overlayfs, as in a container. The writer has mapped the image and closed
 # its descriptor. publish exits 0, and guests read the old first sector with the new last. Cause: exposeMappedWrites (image/source/writers.go)
-# skips the sync if it gets a read lease. That is on overlayfs's inode, and the mapping holds only the upper file.
+# skips the sync if it gets a read file lease. That is on overlayfs's inode, and the mapping holds only the upper file.
 . "${LIB:?}/preamble.bash"
 # Usage: $0 PATH_TO_SWARMBOOT. Exits 1 on the bug, 0 when the product is right, 2 if the set-up failed. CONTROL=1 leaves the trigger out.
 # OVERLAY has more options for the overlay, and UPPER those of the file system under it.

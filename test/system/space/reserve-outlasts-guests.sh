@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # N540: W7 (a full host can still keep, expire, detach and drain). Another program uses up the inodes of the data file system.
 # Ten guests then make their first write. After that `detach --keep` fails with "no space left on device", and a drain is not saved. 0.3.0 fails the writes, and does both.
-# The cause: since N303's fix, head (internal/disk/overlay/write.go) and acknowledge (receipt.go) make a guest's segments and receipts from the node's reserve
+# The cause: since N303's fix, head (internal/disk/overlay/write.go) and acknowledge make a guest's segments and watermarks from the node's reserve
 # of 16 files (internal/node/records/reserve.go). They keep those inodes, and nothing leaves a part for the node's own records.
 # CONTROL=1 leaves out the guests' writes.
 . "${LIB:?}/preamble.bash"

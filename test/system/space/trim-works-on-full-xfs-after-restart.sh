@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # N303: W7 and docs/hosts.md ("on a full host, a trim that frees 4 KiB or more succeeds while the device can take its record"): once the node has
 # restarted on a full XFS, a trim that would free 100 MiB gets ENOSPC. Without the restart it succeeds. So the guest cannot make room.
-# The cause was that the receipt, and the checkpoint that frees the room, are new files, and XFS makes none when it is nearly full.
+# The cause was that the watermark, and the checkpoint that frees the room, are new files, and XFS makes none when it is nearly full.
 # CONTROL=1 does not restart the node.
 . "${LIB:?}/preamble.bash"
 DATA=fs/n MEMORY=''

@@ -36,7 +36,7 @@ type mapping struct{ bytes, whole []byte }
 
 func mapShared(fd int, offset, size uint64) (mapping, error) {
 	// Go cannot stop a thread that waits for a page, so one file on a stalled disk or on FUSE would hang the whole process.
-	// Only files in memory have seals.
+	// Only files in memory answer F_GET_SEALS.
 	if _, err := unix.FcntlInt(uintptr(fd), unix.F_GET_SEALS, 0); err != nil {
 		return mapping{}, errors.New("shared memory must be a memfd, or a file on tmpfs or hugetlbfs")
 	}

@@ -12,9 +12,9 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// leaseTicks is how long a follower stays loyal to a silent leader. A leader goes on for twice as long without a majority,
+// loyalTicks is how long a follower stays loyal to a silent leader. A leader goes on for twice as long without a majority,
 // since it must hear a round trip, and no read depends on its stepping down.
-const leaseTicks = 12
+const loyalTicks = 12
 
 // seated is the state of a member that is awake.
 type seated struct {
@@ -34,7 +34,7 @@ func (m *Member) wake() {
 	m.seated = &seated{id: m.ownSeat(), ledTerm: m.log.Term}
 	m.health, m.home = map[uint64]*health{}, m.state.Seats[m.id].Addr
 	m.node = must(raft.NewRawNode(&raft.Config{
-		ID: m.id, ElectionTick: 2 * leaseTicks, HeartbeatTick: 2, Storage: storage{m}, Applied: m.state.Index,
+		ID: m.id, ElectionTick: 2 * loyalTicks, HeartbeatTick: 2, Storage: storage{m}, Applied: m.state.Index,
 		MaxSizePerMsg: math.MaxUint64, MaxInflightMsgs: 1024, AsyncStorageWrites: true, CheckQuorum: true, PreVote: true,
 		StepDownOnRemoval: true, DisableProposalForwarding: true, Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 	}))
@@ -45,7 +45,7 @@ func (m *Member) wake() {
 	m.config.Logger.Debug("awake", "seat", m.id, "term", m.log.Term, "index", m.state.Index)
 	m.campaignAt = m.now + 4*raftTick + m.stagger()
 	if m.state.voters()[0] == m.id {
-		m.eagerUntil = m.now + leaseTicks*raftTick
+		m.eagerUntil = m.now + loyalTicks*raftTick
 		_ = m.node.Campaign()
 	}
 }
@@ -66,16 +66,16 @@ func (m *Member) putOffCampaign(ticks time.Duration) {
 func (m *Member) tickRaft() {
 	if m.leader == m.id {
 		m.node.Tick()
-		m.putOffCampaign(leaseTicks)
+		m.putOffCampaign(loyalTicks)
 		return
 	}
-	m.node.TickQuiesced() // This ages the lease, and starts no election.
+	m.node.TickQuiesced() // This uses up its loyalty, and starts no election.
 	m.node.TickQuiesced()
 	switch {
 	case m.leader == 0 && m.durable < m.promised: // The others' disks may be as slow, and busy with an earlier save.
-		m.campaignAt = max(m.campaignAt, m.now+2*min(m.now-m.saveBegan, slowSave)+leaseTicks/2*raftTick+m.stagger())
+		m.campaignAt = max(m.campaignAt, m.now+2*min(m.now-m.saveBegan, slowSave)+loyalTicks/2*raftTick+m.stagger())
 	case m.now >= m.campaignAt, m.leader == 0 && m.now < m.eagerUntil && m.log.Term == m.ledTerm:
-		m.putOffCampaign(leaseTicks / 2)
+		m.putOffCampaign(loyalTicks / 2)
 		_ = m.node.Campaign()
 	}
 }
@@ -120,7 +120,7 @@ func (m *Member) step(message *pb.Message) {
 	status, from := m.node.BasicStatus(), message.GetFrom()
 	leads := status.Lead == from && message.GetType() != pb.MsgPreVote // A leader that asks for votes has stepped down.
 	if from != m.id && (leads || status.GetVote() == from && message.GetType() == pb.MsgVote) {
-		m.putOffCampaign(leaseTicks + 2)
+		m.putOffCampaign(loyalTicks + 2)
 	}
 }
 

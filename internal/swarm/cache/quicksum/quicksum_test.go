@@ -1,4 +1,4 @@
-package seal
+package quicksum
 
 import (
 	"crypto/sha256"
@@ -6,15 +6,15 @@ import (
 	"testing"
 )
 
-func TestATagMatchesOnlyItsBytes(t *testing.T) {
+func TestASumMatchesOnlyItsBytes(t *testing.T) {
 	data := make([]byte, 4096)
-	tag := Of(data)
-	if Of(make([]byte, 4096)) != tag || Of(data[1:]) == tag {
+	sum := Of(data)
+	if Of(make([]byte, 4096)) != sum || Of(data[1:]) == sum {
 		t.Fatal("wrong verdict")
 	}
 	for bit := range 8 * len(data) {
 		data[bit/8] ^= 1 << (bit % 8)
-		if Of(data) == tag {
+		if Of(data) == sum {
 			t.Fatalf("flipping bit %d went unnoticed", bit)
 		}
 		data[bit/8] = 0
@@ -32,7 +32,7 @@ func BenchmarkCheck(b *testing.B) {
 				}
 			})
 		}
-		run("seal", func() { Of(data) })
+		run("quicksum", func() { Of(data) })
 		run("sha256", func() { sha256.Sum256(data) })
 	}
 }
