@@ -1,10 +1,9 @@
 #!/usr/bin/env bash
 # N2614: Promise 4: a farm falls quiet within 10 s of its last read. A piece has rotted on both origins, as it does at once in stores that are
-# hard links of each other, and one read meets it. The origins then ask each other for it hundreds of times a second, for good.
-# Cause: an origin queues a repair for every damaged read, also for that of a peer's repair, and
-# the repair remembers no failure.
+# hard links of each other, and one read meets it. The origins must not go on asking each other for it.
+# The cause was that an origin queued a repair for every damaged read, also for that of a peer's repair, and
+# the repair remembered no failure.
 # CONTROL=1 damages nothing.
-# Open bug.
 . "${LIB:?}/preamble.bash"
 farm $A $B; head -c 16M /dev/urandom >rc1.raw
 SWARMBOOT_CONFIG=/dev/null "$SB" publish rc1.raw --force-raw --name rc1 --store sA >publish.log 2>&1 && cp -al sA sB || broken publish
