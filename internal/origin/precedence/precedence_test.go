@@ -1,6 +1,7 @@
 package precedence
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,6 +41,24 @@ func TestRereadingWaitsOnlyForGuestsAndNotForEver(t *testing.T) {
 			if waited := time.Since(began); waited != want {
 				t.Errorf("%v after a guest's request, it waited for %v", sinceGuestAsked, waited)
 			}
+		}
+	})
+}
+
+// Otherwise many rereadings together would take from guests what one leaves them.
+func TestRereadingsTakeTurnsToWait(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const count = 3
+		began, g := time.Now(), New(steadyLoad(0))
+		g.diskReads.Add(1)
+		var readers sync.WaitGroup
+		for range count {
+			readers.Go(func() { g.Yield(t.Context()) })
+		}
+		readers.Wait()
+		if waited := time.Since(began); waited != count*longestYield {
+			t.Errorf("%d readers waited for %v in all", count, waited)
 		}
 	})
 }
