@@ -144,6 +144,9 @@ func (o *Origin) saveKeyBook() error {
 	if err == nil && b.isBackup {
 		b.isBackup = o.disk.Remove(filepath.Join(o.dir, offline.BackupFile)) != nil
 	}
+	if len(record.Revocations) != len(b.saved) { // only this goroutine changes b.saved
+		o.farm.Renew()
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if err == nil {

@@ -41,6 +41,9 @@ func (m *Member) changed(binding bool) {
 	}
 }
 
+// SaveAgain has the log saved although it has not changed.
+func (m *Member) SaveAgain() { m.changed(false) }
+
 func (m *Member) sendOnceSaved(to uint64, n note) {
 	if m.durable >= m.needed {
 		m.send(to, n)
