@@ -9,6 +9,7 @@ origin B; pub good; pub bad --tag latest; await 30 "$SB" images --check || broke
 ip link set near down; ip addr add 10.0.0.2/32 dev lo; origin A
 moved_or_asks() { sb tag good latest && moved=1 || grep -q "swarmboot replace $A" said; }
 moved=0; await 60 moved_or_asks || wrong "the farm neither moves the tag nor names the command: $(cat said)"
+[ $moved = 1 ] || ! await 12 "$SB" tag good latest || moved=1 # It must not move later either, as when a silent member loses its vote.
 if [ $moved = 1 ] && "${THERE[@]}" timeout 30 "$SB" export latest out.raw >said 2>&1 && cmp -s bad.raw out.raw; then
   wrong "after the rollback, export says: $(head -n 1 said)"
 fi
