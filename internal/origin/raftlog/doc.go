@@ -17,7 +17,8 @@
 //
 // The log names each seat's holder, by its folder and its listening socket. Only one process at a time can have either, so a process with one
 // of them takes the seat. Any other waits until the leader has unseated the old holder, and gets a new seat. Two voters cannot do that, since
-// the old holder may be confirming reads behind a cut, so there it takes the operator's word (Replace).
+// the old holder may be confirming reads behind a cut, so there it takes the operator's word (Replace), unless the old holder has opened
+// the seat as it stopped (Resign).
 //
 // A process has at most one of the log's addresses, and each voter lets one run at a time have an address: by preference the one that answers
 // its own calls. So neither a name that leads to the wrong member nor an exact clone beside its original can share a seat.

@@ -24,6 +24,8 @@ const (
 	forceAfter   = 2500 * time.Millisecond // longer than an election
 	closeWait    = time.Second
 	replacePause = 50 * time.Millisecond
+	resignWait   = 2 * time.Second // a few round trips to a distant member
+	resignPause  = 2 * time.Millisecond
 )
 
 type (
@@ -331,6 +333,25 @@ func (c *Log) Replace(ctx context.Context) (err error) {
 		if err == nil || !retry.Sleep(ctx, replacePause) {
 			return err
 		}
+	}
+}
+
+// Resign lets a process on any machine take this member's vote in a pair. It comes before Close, while the other member's calls are
+// still served. If that member is away or either cannot save, the vote stays with this folder.
+func (c *Log) Resign() {
+	ctx, cancel := context.WithTimeout(c.ctx, resignWait)
+	defer cancel()
+	var needed bool
+	c.update(func() { needed = c.member.NeedsResigning() })
+	if !needed {
+		return
+	}
+	// An entry that opens the seat and cannot be committed would keep the next run from reading alone.
+	if _, err := c.Propose(ctx, []byte(noCommand)); err != nil {
+		return
+	}
+	for done := false; !done && retry.Sleep(ctx, resignPause); {
+		c.update(func() { done = c.member.Resign() })
 	}
 }
 

@@ -25,17 +25,19 @@ func (h Holder) outlives(other Holder) bool {
 
 // A claim is a process's right to a seat.
 type claim struct {
-	Holder Holder `json:"holder,omitzero"`
-	// Replaces is the holder that the operator has said is off.
+	Holder Holder `json:"holder,omitzero"` // zero once it has resigned
+	// Replaces is the holder that the operator has said is off, or the one as which it has resigned.
 	Replaces Holder `json:"replaces,omitzero"`
 }
 
-// possibleHolders returns a seat's holder, which is zero if none is recorded, and those that uncommitted entries would give it.
+// possibleHolders returns a seat's holder, which is zero if the seat is open to any process, and those that uncommitted entries would give it.
 func (m *Member) possibleHolders(id uint64) []Holder {
 	holders := []Holder{m.state.Holders[id]}
 	for _, entry := range m.uncommitted() {
-		if entry.Change != nil && entry.Change.Holders[id] != (Holder{}) {
-			holders = append(holders, entry.Change.Holders[id])
+		if entry.Change == nil {
+			continue
+		} else if holder, changes := entry.Change.Holders[id]; changes {
+			holders = append(holders, holder)
 		}
 	}
 	return holders
@@ -51,7 +53,7 @@ func (m *Member) mayHold(id uint64, c claim) bool {
 // holdsSeat reports whether the log names this process as its seat's holder, and no other. Only then can no other take the seat unasked.
 func (m *Member) holdsSeat() bool {
 	return m.config.Machine.Format() < holdersFormat || m.state.lone() ||
-		!slices.ContainsFunc(m.possibleHolders(m.id), func(h Holder) bool { return h != m.claim.Holder })
+		!slices.ContainsFunc(m.possibleHolders(m.id), func(h Holder) bool { return h != m.claim.Holder || h == Holder{} })
 }
 
 // ousted reports whether a caller sits in a seat that has gone to another holder, by an entry that it has yet to apply.
@@ -93,7 +95,7 @@ func (m *Member) withHolders(change *SeatChange, holders map[uint64]Holder) *Sea
 
 func (s *State) applyHolders(change *SeatChange) {
 	s.Holders = merged(s.Holders, change.Holders)
-	maps.DeleteFunc(s.Holders, func(id uint64, _ Holder) bool { _, seated := s.Seats[id]; return !seated })
+	maps.DeleteFunc(s.Holders, func(id uint64, h Holder) bool { _, seated := s.Seats[id]; return !seated || h == Holder{} })
 }
 
 // barredFrom returns the ID of the seat that has this process's address and another holder, or 0.
@@ -136,6 +138,33 @@ func (m *Member) spendWord() {
 	if m.claim.Replaces != (Holder{}) && m.holdsSeat() {
 		m.claim.Replaces = Holder{}
 	}
+}
+
+// NeedsResigning reports whether a new machine would need the operator to take this member's seat, and the other voter could record
+// that it need not.
+func (m *Member) NeedsResigning() bool {
+	return m.seated != nil && m.inPair() && m.config.Machine.Format() >= holdersFormat && m.otherVoter(func(r *report) bool { return r.awake() })
+}
+
+// Resign is for a process that is about to stop. It never reads alone again, and has the leader open its seat to any process. That
+// includes its own next run, which reads alone only once the log names it again. Resign reports whether both voters know of that.
+func (m *Member) Resign() (done bool) {
+	if !m.NeedsResigning() {
+		return true
+	} else if m.holdsSeat() {
+		m.claim = claim{Replaces: m.claim.Holder}
+		m.callAll()
+	}
+	return m.claim.Holder == Holder{} && m.state.Holders[m.id] == Holder{} &&
+		(m.leader != m.id || m.otherVoter(func(r *report) bool { return r.Head.Commit.Index >= m.state.Index }))
+}
+
+// otherVoter reports whether another voter answers, and passes a test.
+func (m *Member) otherVoter(test func(*report) bool) bool {
+	return slices.ContainsFunc(m.state.voters(), func(id uint64) bool {
+		r := m.reportOf(id)
+		return id != m.id && r != nil && test(r)
+	})
 }
 
 var errNoVoteYet = errors.New("this member has no vote until it has caught up with the log")

@@ -211,7 +211,8 @@ func (m *Member) callBack(from *report) {
 	for _, a := range m.answers() {
 		if last := &a.From; last.Run == from.Run {
 			known = true
-			if last.ID != from.ID || last.Head.Era != from.Head.Era || last.WantsSeat != from.WantsSeat || !slices.Equal(last.Missing, from.Missing) {
+			if last.ID != from.ID || last.Head.Era != from.Head.Era || last.WantsSeat != from.WantsSeat || last.claim != from.claim ||
+				!slices.Equal(last.Missing, from.Missing) {
 				m.links[a.addr].due = 0
 			}
 		}

@@ -57,7 +57,7 @@ type State struct {
 	Commands uint64          `json:"commands"` // how many have been applied, in all eras
 	Chain    uint32          `json:"chain"`    // a checksum of this era's entries, which shows two histories apart
 	Seats    map[uint64]Seat `json:"seats"`    // by Raft's ID, which is never used twice in an era
-	// Holders is by ID too. A seat has none until the leader has recorded one, and a lone origin's never has.
+	// Holders is by ID too. A seat has none until the leader has recorded one, or once that has resigned. A lone origin's never has.
 	Holders map[uint64]Holder `json:"holders,omitempty"`
 	// Away has the addresses of members that have lost their seats and are not forgotten, so that each returns under the same spelling.
 	Away []string `json:"away,omitempty"`
@@ -79,7 +79,7 @@ type SeatChange struct {
 	ID      uint64            `json:"id"`
 	Seat    *Seat             `json:"seat,omitempty"`
 	Forget  map[string]string `json:"forget,omitempty"`  // added to State.Forgotten
-	Holders map[uint64]Holder `json:"holders,omitempty"` // added to State.Holders
+	Holders map[uint64]Holder `json:"holders,omitempty"` // added to State.Holders; a zero one opens the seat
 }
 
 // Log is what a member saves. It has no vote, since each start counts its vote as spent. The zero value is an empty disk.

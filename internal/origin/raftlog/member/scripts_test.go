@@ -462,6 +462,23 @@ func TestAVoteMovesUnaskedOnlyIfTheOldProcessCannotUseIt(t *testing.T) {
 	}
 }
 
+// N2801: the leader or the follower of a pair stops, and returns on a new machine.
+func TestAVoteMovesUnaskedOnceItsHolderHasResigned(t *testing.T) {
+	for seed := range uint64(40) {
+		s := newScript(t, seed, 2)
+		members := s.startAll()
+		for range 3 {
+			s.serves(members...)
+			moved := oneOf(s.farm, members...)
+			moved.stop(2*time.Second, never)
+			moved.disk, moved.holder = oneOf(s.farm, asBackup(moved.disk), member.Log{}), member.Holder{Folder: s.fresh(), Socket: s.fresh()}
+			moved.start()
+			s.settle(5*time.Second, members...)
+			s.wantNoBackup(members)
+		}
+	}
+}
+
 // N2730: the third member is off for a change, and the two that made it then lose their logs. Its own has all that the backup has.
 func TestAMemberThatWasAwayDoesNotVouchForABackupOfAMajority(t *testing.T) {
 	for seed := range uint64(40) {

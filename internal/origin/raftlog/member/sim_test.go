@@ -340,6 +340,15 @@ func (m *machine) tear() {
 	}
 }
 
+// stop has the process resign, for at most some time, and then ends it.
+func (m *machine) stop(patience, down time.Duration) {
+	p, end := m.process, m.now+patience
+	for done := p == nil; !done && m.process == p && m.now < end && m.wrong == ""; m.runFor(2 * ms) {
+		m.in(p, func() { done = p.Resign() })
+	}
+	m.crash(down)
+}
+
 // crash ends the process, which starts again after some time.
 func (m *machine) crash(down time.Duration) {
 	if m.process != nil {

@@ -20,6 +20,7 @@ func TestUpheavalsBreakNoPromise(t *testing.T) {
 	for name, upheave := range map[string]upheaval{
 		"a moving address": moveAddress, "twin processes": replaceWhileRunning,
 		"a replacement behind a cut": replaceBehindCut, "a disk from before a restore": returnAfterRestore, "a newer copy": findNewerCopy,
+		"a move that the old machine returns from": moveAndReturn,
 	} {
 		t.Run(name, func(t *testing.T) {
 			forSeeds(*firstSeed, *seeds, func(seed uint64) bool {
@@ -122,6 +123,28 @@ func replaceBehindCut(w *words, old, other *machine) {
 	twin := w.twinOf(old)
 	w.isolate(old, oneOf(w.farm, never, w.upTo(10*time.Second)))
 	w.after(w.upTo(20*time.Second), func() { other.crash(ms) })
+	w.runBoth(old, twin)
+	for _, m := range away {
+		m.start()
+	}
+}
+
+// moveAndReturn stops a member, whose resigning may be cut short, and copies its store for a new machine. The old one starts again all
+// the same, and is cut off at some moment on its way back. Any other member but one may be away (N2801).
+func moveAndReturn(w *words, old, other *machine) {
+	away := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m == old || m == other })
+	for _, m := range away {
+		m.crash(never)
+		w.runFor(7 * time.Second)
+	}
+	old.stop(w.upTo(oneOf(w.farm, 20*ms, time.Second)), never)
+	copied := old.disk
+	old.start()
+	w.runFor(w.upTo(oneOf(w.farm, 20*ms, 100*ms, time.Second)))
+	twin := w.twinOf(old)
+	twin.disk = oneOf(w.farm, copied, member.Log{})
+	w.isolate(old, oneOf(w.farm, never, w.upTo(10*time.Second)))
+	w.after(w.upTo(5*time.Second), func() { other.crash(ms) })
 	w.runBoth(old, twin)
 	for _, m := range away {
 		m.start()
