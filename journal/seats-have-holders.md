@@ -47,7 +47,7 @@ voters' table of admitted runs. It stays, because an exact clone of a disk has i
 
 ## What it costs
 
-- One command for each new machine in a pair, or while the third member is away. A new disk needs it too if the machine has restarted, or if the origin runs in a new container.
+- One command for each new machine in a pair, or while the third member is away, unless the old one [has resigned](#a-holder-that-stops-resigns). A new disk needs it too if the machine has restarted, or if the origin runs in a new container.
 - In a farm of three, a new machine gets its vote 5 s after the old one fell silent at the earliest.
 - One entry after each reboot. Until it is committed that member does not confirm alone, so a pair that reboots and cannot save gives no tags.
 - The first scripts of N1544 and N2606 had the tag move with no operator, so they no longer get past their set-up. Their successors in `test/system/log` have the same verdict.
@@ -66,6 +66,24 @@ A founding has one more entry and a stamp to sync, and was 5 to 23 ms slower. Th
 
 A pair with a witness was upgraded from 7247799c one member at a time, under a guest, and one origin was taken back and forth. The files kept version 2 until the last member
 had changed. Then one entry recorded all three holders.
+
+## A holder that stops resigns
+
+At first a pair's store that was stopped and copied to another machine needed `replace` too (N2801). For a store that is copied while it runs, or after a kill, that is
+needed: the other voter cannot tell the old process's death from a cut. But a process that stops in order can say so. It gives up reading alone, and the leader records its
+seat as having no holder, which is the state of every seat after a founding. Any process may then sit there, and none reads alone until the log names it.
+
+| Option | Why not |
+|---|---|
+| The store records its clean stop, and a copy shows that | The original may have started again since, and cannot take the copy's proof back |
+| The other voter remembers the stop in memory | It forgets on a restart whether the original has returned |
+| **An entry opens the seat** | Chosen. The other two were dropped by argument |
+
+The cost is that a member of a pair confirms alone after a clean restart only once one entry is committed, as after a reboot. So that no failing disk leaves the opening entry uncommitted,
+the member first commits an empty command, and keeps its seat if that fails. A stop takes up to 2 s longer while the other voter hangs. That was not timed otherwise.
+
+The simulator's upheaval "a move that the old machine returns from" cuts the resigning short, restarts the original, cuts it off and starts the copy. It passed 100 seeds.
+With a bug planted that lets a member read alone in an open seat, 36 of those gave an old answer. `log/moved-store-needs-no-operator` has real processes.
 
 ## The simulator
 
