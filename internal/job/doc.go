@@ -18,8 +18,8 @@
 //
 // The job goes on. At the job's start and end, run waits up to 15 s for the node, or for 1 s more after INT or TERM. Only the node knows
 // who has the disk open, so without its word a command that exited with 0 has no verdict. run then exits 75, and the disk ends as a
-// failed job's, or is kept if it was to be committed. If the node goes after the job has passed, run leaves a file in the data folder,
-// so that the node does not later take the job for a failed one.
+// failed job's, or is kept if it was to be committed. A restart during the 2 s starts them again. If the node goes after the job has
+// passed, run leaves a file in the data folder, so that the node does not later take the job for a failed one.
 //
 // If the job fails after a restart of the node, run reports the disk as in trouble, since the restart may be the cause. It does not if the
 // guest is known to have waited for the node. That takes a client that has reconnected, and whose command line has the disk's vhost-user

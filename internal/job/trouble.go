@@ -36,9 +36,8 @@ type troubleLog struct {
 	kept bool          // the job has given it up
 
 	nodeWent atomic.Bool // since the last look began
-	// Each run of the node makes its control socket anew, which shows a restart that no dial has met.
-	socket     string
-	socketMade time.Time
+	node     nodeapi.Client
+	nodesRun time.Time // see runOf
 	// unheard holds from the node's going until the guest is seen to be back.
 	unheard bool
 	guests  []clients.Client // before the node went
@@ -91,8 +90,7 @@ func (l *troubleLog) follow(ctx context.Context, node nodeapi.Client, disk *node
 // watch follows a job's disk until stop is called. Nothing else may use the log until then.
 func (l *troubleLog) watch(node nodeapi.Client, id string) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background()) // a job may go on after a signal
-	l.socket = nodeapi.Socket(node.Data)
-	l.socketIsNew()
+	l.node, l.nodesRun = node, runOf(node)
 	var both sync.WaitGroup
 	stalls := make(chan string, 1)
 	both.Go(func() { watchRestarts(ctx, node, l.vm, &l.nodeWent, stalls) })
@@ -138,15 +136,24 @@ func (l *troubleLog) sumUpStall() {
 	}
 }
 
+// runOf tells one run of the node from the next by when its control socket was made, and so shows a restart that no dial has met.
+// It is the zero time while there is no socket.
+func runOf(node nodeapi.Client) time.Time {
+	info, err := os.Stat(nodeapi.Socket(node.Data))
+	if err != nil {
+		return time.Time{}
+	}
+	return info.ModTime()
+}
+
 // socketIsNew reports whether the control socket has been replaced since the last call.
 func (l *troubleLog) socketIsNew() bool {
-	info, err := os.Stat(l.socket)
-	if err != nil { // so does a dial fail
+	was, now := l.nodesRun, runOf(l.node)
+	if now.IsZero() || l.node.Data == "" { // a dial fails too, or the watch has not begun
 		return false
 	}
-	was := l.socketMade
-	l.socketMade = info.ModTime()
-	return !l.socketMade.Equal(was)
+	l.nodesRun = now
+	return !now.Equal(was)
 }
 
 func (l *troubleLog) noteBreak() {

@@ -67,7 +67,10 @@ type observation struct {
 // A job that leaves nothing behind pays for one call to the node, and any other for up to settleTime.
 func (j *Job) judge(ctx context.Context, descendants func() []process.ID) Verdict {
 	seen := observation{used: j.troubleLog().used}
+	var asked time.Time // names the run of the node before the last call
 	for deadline := (time.Time{}); ; {
+		earlier := asked
+		asked = runOf(j.Node)
 		// A process that has gone by now has closed the disk before the node is asked.
 		seen.descendants = slices.DeleteFunc(descendants(), process.ID.Dying)
 		disk, err := nodeapi.OverRestart(ctx, j.Log, time.Time{}, func() (*nodeapi.Disk, error) { return j.Node.Disk(ctx, j.Disk.VM) })
@@ -78,7 +81,7 @@ func (j *Job) judge(ctx context.Context, descendants func() []process.ID) Verdic
 			return Verdict{}
 		case disk.Doomed != 0:
 			return overrule([]Leftover{{PID: disk.Doomed}}, "its container killed %s, a QEMU that had only just started")
-		case deadline.IsZero():
+		case deadline.IsZero() || !runOf(j.Node).Equal(earlier): // figures from two runs of the node differ, whatever the job does
 			deadline = time.Now().Add(settleTime)
 		case disk.Activity.Reads != seen.disk.Activity.Reads || disk.Revision != seen.disk.Revision:
 			seen.active = time.Now()
@@ -96,11 +99,12 @@ func isUsed(disk *nodeapi.Disk) bool { return disk.Written || disk.Activity.Read
 // verdict goes by who has the disk open. Where that leaves a doubt, the job fails.
 func (seen observation) verdict() Verdict {
 	fileOpen := seen.disk.File != "" && diskfile.Path(seen.disk.File).IsOpen(seen.disk)
-	var guests, readers []Leftover
+	var guests []Leftover
+	lingers := false // a connection that is no guest's may be a descendant's
 	for _, c := range seen.disk.Processes {
-		client := Leftover{PID: c.PID}
+		client, id := Leftover{PID: c.PID}, process.ID{}
 		if seen.disk.Job == os.Getpid() { // in a container, the node's PIDs name other processes
-			id := process.Of(c.PID)
+			id = process.Of(c.PID)
 			client.Name = id.Name()
 			if diskfile.IsOwnServer(id) && !fileOpen { // it has yet to tell the node
 				continue
@@ -108,8 +112,8 @@ func (seen observation) verdict() Verdict {
 		}
 		if slices.Contains(seen.disk.Guests, c.PID) {
 			guests = append(guests, client)
-		} else if !c.MayWrite() {
-			readers = append(readers, client)
+		} else if !c.MayWrite() || c.Connections > 0 && !id.Dying() {
+			lingers = true
 		}
 	}
 	switch {
@@ -121,7 +125,7 @@ func (seen observation) verdict() Verdict {
 		return overrule(named(namers(seen.disk)), "nothing has used the disk, and %s, which was given it, may have yet to open it")
 	case !seen.used:
 		return overrule(named(seen.descendants), "nothing has used the disk, and its command has left %s, which may have yet to open it")
-	case len(readers) > 0 || time.Since(seen.active) < settleTime/2: // a loop of brief clients may be between two of them
+	case lingers || time.Since(seen.active) < settleTime/2: // a loop of brief clients may be between two of them
 		return overrule(named(seen.descendants), "the disk is still being used, and its command has left %s, which may be the user")
 	}
 	return Verdict{}
