@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/lab/rig"
+	"swarmboot/internal/lab/rigtest"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/test/must"
 )
@@ -34,4 +36,18 @@ func TestOnlyATypedFlagCommitsAnIncompleteDisk(t *testing.T) {
 	}
 	o.run("commit vm --name next --allow-incomplete")
 	o.mentions(o.names(), "next")
+}
+
+// N2821: a node of 0.6.0 refused the whole request for its allow_incomplete.
+func TestAFailedJobIsCommittedBeforeItsNodeIsUpgraded(t *testing.T) {
+	t.Parallel()
+	o := operatorOf(t, rig.Config{Bin: rigtest.Release(t, lastRelease), Hosts: 1, Origins: 1})
+	must.Pass(t, o.All().Start())
+	o.eventually("images")
+	o.originsCount(1)
+	o.publish("rc", "gen:16MiB")
+	o.Hosts[0].Bin = rigtest.Binary(t) // only the commands
+	if got := o.runJob("--commit-on-failure failed", "false"); got.Committed != "failed" || got.Kept != nil {
+		t.Errorf("the job ended with %+v", got)
+	}
 }

@@ -20,7 +20,10 @@ import (
 // Until release is called, the disk counts as in use. Any error that a restart of the node causes is a nodeapi.NodeDown.
 func Open(ctx context.Context, node nodeapi.Node, which nodeapi.Compare, log *slog.Logger) (patch *publish.Patch, release func(), err error) {
 	vm, name := which.VM, which.Disk
-	changes, err := node.Changes(ctx, which)
+	changes, err := node.Changes(ctx, nodeapi.Compare{VM: vm, ID: which.ID, Disk: name})
+	if which.AllowIncomplete && errors.Is(err, nodeapi.Incomplete) { // a node of 0.6.0 never answers so, and would not understand the field
+		changes, err = node.Changes(ctx, which)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
