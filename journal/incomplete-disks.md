@@ -25,4 +25,7 @@ The price is that a disk which was attached during a power loss, or made before 
 
 `--commit-on-failure` takes the disk as it is, as before. Its image exists to show what went wrong, and never gets a tag.
 
-The command checks the reply too, because a node of 0.6.0 leaves that to its caller.
+The command checks the reply too, because a node of 0.6.0 leaves that to its caller. Such a node refuses a request that has the new field, which at first broke every
+`--commit-on-failure` before the node's restart (N2821). The command now sends the field only after a refusal.
+
+A file that died under its guest left the node no trouble to refuse. That was [N2823](bugs/N2823-dead-files-disk-is-committed.md).

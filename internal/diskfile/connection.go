@@ -28,6 +28,8 @@ type connection struct {
 	opens   atomic.Int64
 	changed chan struct{} // asks maintain to look again
 
+	connected sync.Mutex // held by maintain from when it has a client until that has hung up
+
 	mu     sync.Mutex
 	client *nbd.Client   // nil unless connected
 	next   chan struct{} // closed when client changes
@@ -68,7 +70,7 @@ func (c *connection) wake() {
 // So a file that is open from the start needs a check, which ends ctx in doubt. Each new client is used only after prepare.
 func (c *connection) maintain(ctx context.Context, takenOver bool, check, prepare func()) {
 	for ctx.Err() == nil {
-		if !c.isOpen() && !c.isCutOff() {
+		if !c.isOpen() && !c.isCutOff() && !takenOver { // the node must hear that an open file has not stayed without a server
 			c.await(nil)
 			continue
 		}
@@ -92,6 +94,7 @@ func (c *connection) maintain(ctx context.Context, takenOver bool, check, prepar
 		takenOver = false
 		prepare()
 		pipeline, _ := nbd.DialPipeline(ctx, c.uri) // without it, the client takes every request
+		c.connected.Lock()
 		c.setPipeline(pipeline)
 		c.set(client)
 		for !client.Broken() && ctx.Err() == nil {
@@ -105,7 +108,16 @@ func (c *connection) maintain(ctx context.Context, takenOver bool, check, prepar
 		c.setPipeline(nil)
 		c.cutOff.Store(client.Broken())
 		client.Close()
+		c.connected.Unlock()
 	}
+}
+
+// hangUp is for a file that has been unmounted, and whose last release may never come. A server that ends without it has failed a guest.
+func (c *connection) hangUp() {
+	c.opens.Store(0)
+	c.wake()
+	c.connected.Lock()
+	defer c.connected.Unlock()
 }
 
 // withdrawIfClosed is one step, so that no open returns on the strength of a client that is about to hang up.

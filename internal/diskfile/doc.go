@@ -35,6 +35,8 @@
 //     Only a writer with O_DIRECT passes the cache by for all its handles (see handles.chooseCaching).
 //   - A write is answered only after the node has answered it, and a sync only after the node's flush. Only a store to a mapping
 //     can be in the cache and not on the disk, and the kernel writes it back before it releases the handle.
+//   - A server hangs up before it ends, unless its file is still open. A successor connects at once if it is. The node can so tell
+//     that a file has failed its guest, and a commit then refuses the disk.
 //   - One process at a time writes through a file.
 //   - A killed program's requests fail at once, and no request overtakes its last write.
 package diskfile

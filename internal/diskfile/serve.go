@@ -125,7 +125,7 @@ func Serve(ctx context.Context, files []File, node Node, holder func() *exec.Cmd
 			return err
 		}
 		relays, connections = append(relays, r), append(connections, r.node)
-		running.Go(r.run)
+		running.Go(func() { r.run(); r.node.hangUp() })
 	}
 	go func() { running.Wait(); cancel() }()
 	go replaceHolder(ctx, all, holder)

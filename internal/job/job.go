@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"time"
 
 	"swarmboot/internal/job/supervisor"
 	"swarmboot/internal/node/nodeapi"
@@ -54,7 +55,7 @@ func (j *Job) Run(ctx context.Context) (verdict Verdict, err error) {
 		defer stopServing()
 		defer func() { // after the watch has ended
 			if err := j.Files.CheckWhole(); err != nil {
-				trouble.tell(nodeapi.Trouble{Kind: nodeapi.Lost, Message: err.Error()})
+				j.reportFile(ctx, err)
 			}
 		}()
 	}
@@ -79,6 +80,18 @@ func (j *Job) Run(ctx context.Context) (verdict Verdict, err error) {
 		return Verdict{Code: code}, err
 	}
 	return verdict, err
+}
+
+// reportFile tells the user why the disk may lack writes to its file. It also tells the node, which a later commit asks.
+func (j *Job) reportFile(ctx context.Context, cause error) {
+	j.trouble.tell(nodeapi.Trouble{Kind: nodeapi.Lost, Message: cause.Error()})
+	ctx, cancel := nodeapi.ForLastWord(ctx)
+	defer cancel()
+	failure := nodeapi.FileFailure{VM: j.Disk.VM, Socket: j.Disk.Socket, Message: cause.Error()}
+	_, err := nodeapi.OverRestart(ctx, j.Log, time.Time{}, func() (nodeapi.Disk, error) { return j.Node.FileFailed(ctx, failure) })
+	if err != nil && !errors.Is(err, nodeapi.NoDisk) {
+		j.Log.Warn("the node has not heard of that, so do not commit this disk", "vm", j.Disk.VM, "err", err)
+	}
 }
 
 // reportStart tries until the node has heard. Until then the node would leave the disk as it was, if this process vanished.

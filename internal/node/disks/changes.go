@@ -56,6 +56,9 @@ func (t *Table) Changes(caller context.Context, c nodeapi.Compare) (nodeapi.Chan
 		if !v.record.Ledgered {
 			described.Trouble = append(described.Trouble, beforeLedgers)
 		}
+		if v.ledger.Unserved() {
+			described.Trouble = append(described.Trouble, unservedFile)
+		}
 		if err := nodeapi.CheckWhole(described.Trouble); err != nil && !c.AllowIncomplete {
 			return out, err
 		}

@@ -11,6 +11,7 @@ import (
 
 	"swarmboot/internal/disk/device"
 	"swarmboot/internal/node/ledger"
+	"swarmboot/internal/node/mounts"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/process"
@@ -23,6 +24,9 @@ const longestRedial = 16 * time.Second
 
 // beforeLedgers is told only to a commit, since it is no sign that the host has failed.
 var beforeLedgers = nodeapi.Trouble{Kind: nodeapi.Unknown, Earlier: true, Message: "it was made by a release before 0.6.0, which kept no record of failed requests"}
+
+// unservedFile is told only to a commit too, since whoever ends a guest together with its file's processes leaves the same sign.
+var unservedFile = nodeapi.Trouble{Kind: nodeapi.Lost, Message: "its file lost its server while a process had it open, so writes may have failed"}
 
 // trouble lists how the host has failed the VM's guests. It is never nil, so that JSON shows a list.
 func (v *vm) trouble(activity originapi.VM) []nodeapi.Trouble {
@@ -118,13 +122,13 @@ func (t *Table) noteRestart(v *vm) {
 	v.ledger.TrySave()
 }
 
-// notingPass tells a disk's ledger of a connection's handshake and of its first write, and the watermark of its end.
+// notingPass tells a disk's ledger of a connection's handshake, its first write and its end, and the watermark of its end.
 type notingPass struct {
 	device.Pass
-	arrived, writes, left func()
+	arrived, writes, leaves, left func()
 }
 
-func (t *Table) noting(pass device.Pass, v *vm, c *continuity, peer net.Conn, guest process.ID, away time.Duration) device.Pass {
+func (t *Table) noting(pass device.Pass, v *vm, c *continuity, slot int, peer net.Conn, guest process.ID, away time.Duration) device.Pass {
 	latest := func() *vm { return cmp.Or(t.vmNamed(v.record.Name), v) }
 	waited := func() bool {
 		disk := nodeapi.Disk{VM: v.record.Name}
@@ -136,18 +140,32 @@ func (t *Table) noting(pass device.Pass, v *vm, c *continuity, peer net.Conn, gu
 		linked := v.record.Fence != process.Moment{}
 		return disk.IsAwaitedBy(arguments, wait) || linked && disk.IsAwaitedThroughLinksBy(arguments, peer.LocalAddr().String(), wait)
 	}
+	socket := t.socket(v.record, slot)
+	served := slices.DeleteFunc(t.mounts.Of(socket), func(m mounts.Mount) bool { return !m.IsServedBy(guest.PID) })
 	return notingPass{pass, func() {
 		v.ledger.Arrived(guest, waited)
+		for _, m := range served {
+			v.ledger.NoteServed(m.Holder, true)
+		}
 		t.secure(v.ledger)
 	}, sync.OnceFunc(func() {
 		if r := latest().record; r.Inherited() { // nothing depends on the writes to any other disk
 			v.ledger.NoteWrite(ledger.Tenancy{ID: r.ID, Resumed: r.Resumed})
 			t.secure(v.ledger)
 		}
-	}), func() { t.noteGuests(v, c) }}
+	}), func() {
+		// A server hangs up once its file is closed. So if it has died instead, and the kernel still has the file, that was open.
+		for _, m := range served {
+			if (!guest.Alive() || guest.Dying()) && slices.Contains(t.mounts.Of(socket), m) {
+				v.ledger.NoteServed(m.Holder, false)
+				t.secure(v.ledger)
+			}
+		}
+	}, func() { t.noteGuests(v, c) }}
 }
 
 func (p notingPass) Leave(served bool) {
+	p.leaves() // while the connection still keeps out a commit, and a file's next server
 	p.Pass.Leave(served)
 	p.left()
 }

@@ -258,7 +258,7 @@ func (t *Table) admit(ctx context.Context, v *vm, c *continuity, slot int, peer 
 	}
 	t.noteGuests(v, c)
 	v.doomed.check(caller.Process, cmp.Or(t.vmNamed(v.record.Name), v).record.Job)
-	return t.noting(pass, v, c, peer, caller.Process, away), nil
+	return t.noting(pass, v, c, slot, peer, caller.Process, away), nil
 }
 
 // checkFence refuses a process that started before the disk's fence, unless it is already a client.

@@ -21,14 +21,16 @@ import (
 	"swarmboot/internal/platform/vfs"
 )
 
-// version is that of the file; see docs/formats/vm.md.
-const version = 1
+// The versions of the file; see docs/formats/vm.md. The second is written only for Unserved, which an earlier release would overlook.
+const version, withUnserved = 1, 2
 
 type entries struct {
 	Trouble []nodeapi.Trouble `json:"trouble,omitempty"` // the first of each kind
 	Awaited []process.ID      `json:"awaited,omitempty"` // guests that lost the node, and have not come back
 	Since   time.Time         `json:"since,omitzero"`    // when the first of them lost it
 	Written Tenancy           `json:"written,omitzero"`  // the latest in which a guest wrote
+	// Unserved has the holder of each writable file whose server ended while it was open, and has had no successor.
+	Unserved []process.ID `json:"unserved,omitempty"`
 }
 
 // Tenancy has the fields of a disk's record that tell one use of it from another.
@@ -53,7 +55,7 @@ type Ledger struct {
 
 // Open reads a ledger. A disk has no file until there is something to remember.
 func Open(disk vfs.FS, path string) *Ledger {
-	found, err := statefile.Read[entries](disk, path, version)
+	found, err := statefile.Read[entries](disk, path, version, withUnserved)
 	l := &Ledger{disk: disk, path: path, entries: found}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		l.Note(nodeapi.Trouble{Kind: nodeapi.Unknown, Message: fmt.Sprintf("the record of the disk's trouble cannot be read: %v", err)})
@@ -123,6 +125,23 @@ func (l *Ledger) Arrived(guest process.ID, waited func() bool) {
 func cutOff(guest process.ID, how string) nodeapi.Trouble {
 	return nodeapi.Trouble{Kind: nodeapi.CutOff, Message: fmt.Sprintf("the node restarted under process %d, which %s, so its requests may have failed", guest.PID, how)}
 }
+
+// NoteServed notes whether the open file of that holder has a server.
+func (l *Ledger) NoteServed(holder process.ID, served bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if slices.Contains(l.entries.Unserved, holder) != served {
+		return
+	}
+	l.entries.Unserved = slices.DeleteFunc(slices.Clone(l.entries.Unserved), func(id process.ID) bool { return id == holder })
+	if !served {
+		l.entries.Unserved = append(l.entries.Unserved, holder)
+	}
+	l.changed(!served)
+}
+
+// Unserved reports whether an open file has been left without a server. It is not among the Trouble, since a successor may be on its way.
+func (l *Ledger) Unserved() bool { return len(l.read().Unserved) > 0 }
 
 // read returns lists that are never changed in place.
 func (l *Ledger) read() entries {
@@ -210,7 +229,11 @@ func (l *Ledger) save() error {
 		l.mu.Lock()
 		now, changes := l.entries, l.changes
 		l.mu.Unlock()
-		if err := statefile.Write(l.disk, l.path, version, now); err != nil {
+		format := version
+		if len(now.Unserved) > 0 {
+			format = withUnserved
+		}
+		if err := statefile.Write(l.disk, l.path, format, now); err != nil {
 			return err
 		}
 		l.mu.Lock()
