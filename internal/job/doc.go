@@ -8,8 +8,8 @@
 //
 //   - A process has the disk open and may write to it, or has its file open. It does not matter who started that process, or when.
 //   - The command has left a process, and the disk is open or has just been used. That process may be the user.
-//   - Nothing has read or written the disk, and the command has left a process, or any process has the disk among its arguments.
-//     That may be a guest on its way.
+//   - Nothing has read or written the disk during the job, and the command has left a process, or any process has the disk among its
+//     arguments. That may be a guest on its way.
 //
 // It has also failed if the node has seen its container kill a QEMU that ran with -daemonize. A guest that has ended by then, or that
 // would have started later on a disk that has been used, is out of sight. The command must wait for those.

@@ -40,6 +40,7 @@ type Files interface {
 func (j *Job) troubleLog() *troubleLog {
 	if j.trouble == nil {
 		j.trouble = newTroubleLog(j.Log, j.Disk.VM)
+		j.trouble.given = j.Disk
 	}
 	return j.trouble
 }

@@ -28,12 +28,13 @@ const (
 
 // troubleLog tells a job's user when the host lets the guest down, once for each kind of trouble.
 type troubleLog struct {
-	log  *slog.Logger
-	vm   string
-	told []nodeapi.Trouble
-	disk *nodeapi.Disk // as last seen
-	used bool          // it has been seen to be read or written, which a restart of the node may hide
-	kept bool          // the job has given it up
+	log   *slog.Logger
+	vm    string
+	told  []nodeapi.Trouble
+	given nodeapi.Disk  // as the job got it
+	disk  *nodeapi.Disk // as last seen
+	used  bool          // it has been seen to be read or written, which a restart of the node may hide
+	kept  bool          // the job has given it up
 
 	nodeWent atomic.Bool // since the last look began
 	node     nodeapi.Client
@@ -65,7 +66,7 @@ func (l *troubleLog) tell(all ...nodeapi.Trouble) {
 // see takes the node's latest word on the disk, if there is any.
 func (l *troubleLog) see(disk *nodeapi.Disk) {
 	if disk != nil {
-		l.disk, l.used = disk, l.used || isUsed(disk)
+		l.disk, l.used = disk, l.used || isUsedSince(l.given, disk)
 		l.tell(disk.Trouble...)
 	}
 }

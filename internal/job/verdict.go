@@ -59,7 +59,7 @@ func overrule(left []Leftover, reason string) Verdict {
 type observation struct {
 	disk        nodeapi.Disk
 	descendants []process.ID // those that are not exiting
-	used        bool         // it has been read or written
+	used        bool         // the job has read or written it
 	active      time.Time    // when it was last seen to be
 }
 
@@ -86,7 +86,7 @@ func (j *Job) judge(ctx context.Context, descendants func() []process.ID) Verdic
 		case disk.Activity.Reads != seen.disk.Activity.Reads || disk.Revision != seen.disk.Revision:
 			seen.active = time.Now()
 		}
-		seen.disk, seen.used = *disk, seen.used || isUsed(disk)
+		seen.disk, seen.used = *disk, seen.used || isUsedSince(j.Disk, disk)
 		verdict := seen.verdict()
 		if verdict.Overruled == nil && len(seen.descendants) == 0 || time.Now().After(deadline) || !retry.Sleep(ctx, settlePoll) {
 			return verdict
@@ -94,7 +94,10 @@ func (j *Job) judge(ctx context.Context, descendants func() []process.ID) Verdic
 	}
 }
 
-func isUsed(disk *nodeapi.Disk) bool { return disk.Written || disk.Activity.Reads > 0 }
+// isUsedSince leaves out what an earlier tenant did. After a restart of the node, that tenant's writes can no longer be told apart.
+func isUsedSince(given nodeapi.Disk, now *nodeapi.Disk) bool {
+	return now.Written && (!given.Written || now.Revision != given.Revision) || now.Activity.Reads > 0 && now.Activity.Reads != given.Activity.Reads
+}
 
 // verdict goes by who has the disk open. Where that leaves a doubt, the job fails.
 func (seen observation) verdict() Verdict {

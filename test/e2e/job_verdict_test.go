@@ -91,6 +91,27 @@ func TestAJobPassesIfWhatItLeavesBehindIsDoneWithTheDisk(t *testing.T) {
 	}
 }
 
+// N2824: an earlier tenant's writes counted as the job's own use of its disk, so a guest on its way passed for a watchdog.
+func TestAResumedJobWhoseGuestHasYetToStartHasNotPassed(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t, 1).up()
+	o.publish("rc", "gen:16MiB")
+	tool(t, "qemu-io", "--version")
+	for _, before := range []string{"attach rc --vm attached", "run rc --vm kept --keep-on-failure -- false"} {
+		vm := strings.Fields(before)[3]
+		_ = o.command(t.Context(), before).Run() // the next job needs its disk
+		resume := func(script string) verdict { return o.runJob("--resume --vm "+vm, "sh", "-c", script, "{uri}") }
+		for _, request := range []string{"write", "read"} {
+			if got := resume(`sleep 600 & qemu-io -f raw -c '` + request + ` 0 4k' "$0"`); got.ExitCode != 0 {
+				t.Errorf("with a watchdog and a %s, the job ended with %+v", request, got)
+			}
+			if got := resume(`(sleep 600; qemu-io "$0") &`); got.ExitCode != 1 || !strings.Contains(got.log, "nothing has used the disk") {
+				t.Errorf("after another job's %s, the job ended with %+v", request, got)
+			}
+		}
+	}
+}
+
 // The test stands for libvirt, whose guests are not the job's descendants.
 func TestAJobThatLeavesADaemonsGuestRunningHasNotPassed(t *testing.T) {
 	t.Parallel()
