@@ -91,4 +91,4 @@ Twelve lanes became six: `unit`, `farms`, `system`, `lint`, `timed` and `faults`
 one after another, since each needs its cores to itself. By [their earlier times](ci-lanes.md) that is over 20 minutes, and `faults` would hold 16 cores for all of it.
 The six are an estimate from those times too: no whole run was timed for this entry. Property tests have a fixed seed in the lane `unit`, and the history check keeps its fresh ones.
 
-A lane now runs one script for each core, where it ran one for two. On four cores of a busy machine, 24 at once gave no failure in the 229 scripts about files, jobs, disks, names, the log and upgrades.
+A lane now runs one script for each core, where it ran one for two. On four cores of a busy machine, 24 at once gave no failure in the 232 scripts about files, jobs, disks, names, the log and upgrades.
