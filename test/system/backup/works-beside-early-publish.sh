@@ -10,11 +10,11 @@ head -c 4M /dev/urandom >rc1.raw
 head -c 96M /dev/urandom >rc2.raw
 await 30 "$SB" publish rc1.raw --format raw --name rc1 --tag latest || broken "publish rc1"
 ip link set lo mtu 1500 && tc qdisc add dev lo root tbf rate 100mbit burst 256k latency 20ms || broken tc
-"$SB" publish rc2.raw --format raw --name rc2 --early >/dev/null 2>publish.log & publisher=$!
+"$SB" publish rc2.raw --format raw --name rc2 --early >/dev/null 2>publish.log & publisher=$! PID[publisher]=$!
 await 30 grep -q '^bootable ' publish.log || broken "publish rc2: $(cat publish.log)"
 if [ "$CONTROL" = 1 ]; then wait $publisher || broken "publish rc2"; fi
 "$SB" backup --store store --out during; during=$?
-kill -9 $publisher 2>/dev/null; wait $publisher 2>/dev/null
+SIG=KILL stop publisher
 sleep 8
 "$SB" backup --store store --out after; after=$?
 if [ $after != 0 ]; then

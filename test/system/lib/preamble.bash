@@ -54,11 +54,12 @@ node() { # NUMBER: listens on port 7404 + NUMBER. DATA picks another folder, and
   ${AS:-} "${BIN:-$SB}" node --listen "127.0.0.1:$((PORT + 4 + $1))" --data "${DATA:-n$1}" ${memory:+--memory "$memory"} "${@:2}" 2>>"n$1.log" & PID[$1]=$!
   await 30 "${BIN:-$SB}" "${PROBE:-status}" --data "${DATA:-n$1}" || broken "node $1"
 }
-# stop NAME... sends each TERM, or SIG, and waits for its end.
+# stop NAME... sends each TERM, or SIG, and waits for its end. The ID of one that has ended may by now be another test's.
+is_child() { grep -qsx "PPid:.$$" "/proc/$1/status"; }
 stop() {
   local name
   for name; do
-    [ -z "${PID[$name]:-}" ] || { kill "-${SIG:-TERM}" "${PID[$name]}"; wait "${PID[$name]}"; } 2>/dev/null
+    if is_child "${PID[$name]:-0}"; then { kill "-${SIG:-TERM}" "${PID[$name]}"; wait "${PID[$name]}"; } 2>/dev/null; fi
     unset "PID[$name]"
   done
 }
