@@ -18,5 +18,5 @@ ticks() { for p in "${PID[@]}"; do cat "/proc/$p/stat"; done | awk '{ n += $14 +
 before=$(packets) used=$(ticks)
 sleep 5
 rate=$((($(packets) - before) / 5)) cpu=$((($(ticks) - used) / 5))
-[ $rate -lt 1000 ] || wrong "15 s after the only host has gone, the origins exchange $rate packets a second, and use $cpu% of a core"
+[ $rate -lt 400 ] || wrong "15 s after the only host has gone, the origins exchange $rate packets a second, and use $cpu% of a core"
 right "the origins exchange $rate packets a second"
