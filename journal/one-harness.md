@@ -92,3 +92,18 @@ one after another, since each needs its cores to itself. By [their earlier times
 The six are an estimate from those times too: no whole run was timed for this entry. Property tests have a fixed seed in the lane `unit`, and the history check keeps its fresh ones.
 
 A lane now runs one script for each core, where it ran one for two. On four cores of a busy machine, 24 at once gave no failure in the 232 scripts about files, jobs, disks, names, the log and upgrades.
+
+## Runs
+
+These had four cores of a machine whose load average was between 40 and 200. Each is one run.
+
+| Scripts | Program | Result |
+|---|---|---|
+| All that are not timed, 14 at once | f42f001d | 430 held, and N2614 did not show, since 5a844937 had fixed it. It took 10 minutes, of which the scripts that run alone took 3.5 |
+| The 26 timed ones | 0.6.0 | 20 as expected, and 5 open bugs did not show. One could not finish, as below. It took 8.5 minutes, and N2613 one of them |
+
+On 0.6.0, N2614 needed three tries, because crowded origins sent fewer than the 1,000 packets a second that it allowed. Idle ones send 150, so it now allows 400.
+
+**One failure is unexplained.** In `reads/two-vlans-are-no-rivals`, a guest's socket reached its end in mid-read, and no daemon logged anything. The kernel logged no shortage of memory.
+Four more runs were right. A stray KILL would look like this: process IDs came round within minutes, and older copies of these scripts, which signal processes that have ended, were
+free to run on the machine. But the sender was not seen. The preamble's `stop` now signals only a live child, and a failed set-up in Python lists how each daemon ended.
