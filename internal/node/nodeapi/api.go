@@ -230,8 +230,8 @@ type (
 
 // Warm asks for what an image's boots read to be fetched now.
 type Warm struct {
-	Image string `json:"image"`
-	Wait  bool   `json:"wait,omitempty"`
+	Image   string `json:"image"`
+	Wait    bool   `json:"wait,omitempty"`
 	StaleOK bool   `json:"stale_ok,omitempty"` // as in Attach
 }
 
