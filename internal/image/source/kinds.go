@@ -65,7 +65,7 @@ var kinds = []*kind{
 	{what: "a VHDX image", extensions: strings.Fields(".vhdx .avhdx"), matches: magic(0, "vhdxfile"), format: VHDX},
 	{what: "a VDI image", extensions: []string{".vdi"}, matches: magic(64, "\x7f\x10\xda\xbe"), format: VDI},
 
-	{what: "a gzip file", extensions: strings.Fields(".gz .gzip .tgz .box"), matches: magic(0, gzipMagic+"\x08"), decode: openGzip, encoding: "gzip"},
+	{what: "a gzip file", extensions: strings.Fields(".gz .gzip .tgz"), matches: magic(0, gzipMagic+"\x08"), decode: openGzip, encoding: "gzip"},
 	{what: "an xz file", extensions: strings.Fields(".xz .txz"), matches: magic(0, xzMagic), decode: startXZ, measure: measureXZ, encoding: "xz"},
 	{what: "an lz4 file", extensions: []string{".lz4"}, matches: isLZ4, decode: openLZ4},
 	{what: "a zstd file", extensions: strings.Fields(".zst .zstd .tzst"), matches: magic(0, zstdMagics()...), decode: openZstd, measure: measureZstd, encoding: "zstd"},

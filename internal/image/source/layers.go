@@ -55,7 +55,10 @@ func (l *layer) knownSize() int64 {
 	return -1
 }
 
-func (l *layer) namedAs(k *kind) bool { return slices.Contains(k.extensions, extensionOf(l.fileName)) }
+func (l *layer) namedAs(k *kind) bool {
+	extension := extensionOf(l.fileName)
+	return slices.Contains(k.extensions, extension) || k.decode != nil && slices.Contains(applianceExtensions, extension)
+}
 
 // encodedAs reports whether the server has said that it sends the layer packed in this way.
 func (l *layer) encodedAs(k *kind) bool { return slices.Contains(l.encodings, k.encoding) }

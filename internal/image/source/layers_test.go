@@ -134,6 +134,20 @@ func TestDataWithNoPartitionTableIsPublishedWithARemark(t *testing.T) {
 	}
 }
 
+// N2628: the name of a box or an OVA does not say how it is packed.
+func TestAnApplianceMayBePackedInAnyWay(t *testing.T) {
+	data := partitioned(1 << 20)
+	archive := tarOf(member{"metadata.json", []byte("{}")}, member{"box.img", asQcow2(t, data)})
+	for _, packer := range []string{"gzip -1", "xz -0", "zstd", "bzip2", "lz4"} {
+		for _, name := range []string{"vm.box", "vm.ova"} {
+			t.Run(packer+" "+name, func(t *testing.T) {
+				mustDownload(t, Request{Path: saveAs(t, name, pack(t, packer, archive))}, data)
+				mustFail(t, Request{Path: saveAs(t, name, pack(t, packer, data))}, "named")
+			})
+		}
+	}
+}
+
 func TestTheOnlyDiskInAnArchiveIsPublished(t *testing.T) {
 	shareInternet(t)
 	data := slices.Concat(partitioned(1<<20), make([]byte, 4<<20))

@@ -15,7 +15,10 @@ import (
 )
 
 // packedTarExtensions stand for .tar and a packer's extension together.
-var packedTarExtensions = strings.Fields(".tgz .txz .tzst .tbz .tbz2 .box")
+var packedTarExtensions = strings.Fields(".tgz .txz .tzst .tbz .tbz2")
+
+// applianceExtensions name an archive, and stay the same however it is packed.
+var applianceExtensions = strings.Fields(".box .ova")
 
 // unpackLayer returns the file inside a packed one.
 func (in *Input) unpackLayer(ctx context.Context, l *layer, k *kind) (*layer, error) {
@@ -31,7 +34,7 @@ func (in *Input) unpackLayer(ctx context.Context, l *layer, k *kind) (*layer, er
 		trailers: append(l.trailers, after), encodings: slices.DeleteFunc(slices.Clone(l.encodings), func(e string) bool { return e == k.encoding })}
 	extension := extensionOf(l.fileName)
 	named := l.namedAs(k)
-	if named {
+	if slices.Contains(k.extensions, extension) {
 		inner.fileName = l.fileName[:len(l.fileName)-len(extension)]
 		if slices.Contains(packedTarExtensions, extension) {
 			inner.fileName += ".tar"
