@@ -2,6 +2,7 @@ package origin
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"swarmboot/internal/origin/dashboard"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/origin/originclient"
+	"swarmboot/internal/origin/raftlog"
 )
 
 // memberReports is what the other members have last said of themselves.
@@ -38,12 +40,14 @@ func (o *Origin) overdue(addr string) bool {
 
 func (o *Origin) askOthers() error {
 	heard := memberReports{asked: time.Now()}
+	hasLog := o.farm.Status().HasLog // without one, only a member's own answer tells what it is
 	addrs, origins := o.otherMembers(), o.otherOrigins()
 	members, _ := originclient.AtOnce(addrs, func(addr string) (dashboard.Origin, error) { return o.askAfter(addr), nil })
 	for _, addr := range addrs {
 		if member := members[addr]; slices.Contains(origins, addr) && !member.IsWitness {
+			member.MayBeWitness = !member.Up && !hasLog
 			heard.origins = append(heard.origins, member)
-			if !member.Up && o.othersReach(addr) {
+			if !member.Up && !o.witness && o.othersReach(addr) { // a witness copies nothing
 				heard.problems = append(heard.problems, cutFrom(addr).Error())
 			}
 		} else if !o.witness { // or two would repeat each other
@@ -65,10 +69,13 @@ func (o *Origin) askOthers() error {
 func (o *Origin) Others() []dashboard.Origin {
 	heard := o.condition.others.Load()
 	others := slices.Clone(heard.origins)
+	noMajority := errors.Is(o.farm.Status().Problem, raftlog.ErrNoMajority)
 	for i, other := range others {
 		if other.Up && o.overdue(other.Addr) {
 			others[i] = dashboard.Origin{Addr: other.Addr}
 		} else if time.Since(heard.asked) > 2*askPeriod { // a silent member holds up the next round
+			others[i].Works = ""
+		} else if noMajority && other.Works == dashboard.Changes { // it may have said so before the majority was lost
 			others[i].Works = ""
 		}
 	}

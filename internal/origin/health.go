@@ -114,9 +114,10 @@ func (o *Origin) Images() []catalog.Listing {
 // Health describes this origin's disk, and who is turned away.
 func (o *Origin) Health() dashboard.Health {
 	free, problem := o.condition.disk.State()
+	status := o.farm.Status()
 	h := dashboard.Health{Key: o.peers.ring.Trust(), FreeBytes: free, StoreBytes: o.condition.storeBytes.Load()}
 	for _, err := range []error{problem, o.replica.ReadProblem(), o.condition.wrongKey.Err(), o.estranged(),
-		o.farm.Status().Problem, cmp.Or(o.restoreProblem(), o.catalog.CheckHistory()), o.lostLogProblem(), o.replica.StrandedProblem(),
+		status.Problem, cmp.Or(o.restoreProblem(), o.catalog.CheckHistory()), o.lostLogProblem(), o.replica.StrandedProblem(),
 		o.peers.ring.Problem(), o.keyBook.problem(), o.farm.alone.outdated.Err()} {
 		if err != nil && !slices.Contains(h.Problems, err.Error()) {
 			h.Problems = append(h.Problems, err.Error())
@@ -124,8 +125,11 @@ func (o *Origin) Health() dashboard.Health {
 	}
 	heard := o.condition.others.Load()
 	h.Problems = append(h.Problems, heard.problems...)
-	h.Self, h.IsWitness = o.farm.Status().Self, o.witness
+	h.Self, h.IsWitness = status.Self, o.witness
 	h.Works, _ = o.condition.works.Load().(dashboard.Service)
+	if h.Works == dashboard.Changes && status.Problem != nil { // which is newer than the last try
+		h.Works = ""
+	}
 	for _, witness := range heard.witnesses {
 		witness.Up = witness.Up && !o.overdue(witness.Addr)
 		h.Witnesses = append(h.Witnesses, witness)

@@ -540,7 +540,9 @@ func (c *gatedConn) wait() {
 
 func (c *gatedConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	c.wait()
+	if c.wait(); c.closed.Load() { // what the gate held back never arrives
+		return 0, net.ErrClosed
+	}
 	if c.gate.budget.Load() > 0 && c.gate.budget.Add(-int64(n)) <= 0 {
 		c.Close()
 		return 0, os.ErrClosed

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"context"
 	"crypto/tls"
 	"net"
 	"net/http"
@@ -30,7 +31,10 @@ func (o *Origin) newServer(ring *keys.Ring) *http.Server {
 		MaxHeaderBytes:    16 << 10,
 		ErrorLog:          newServerLog(o.log, ring, &o.condition.wrongKey),
 		ConnState:         o.conns.follow,
-		Protocols:         new(http.Protocols),
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return serve.WithLastHeard(ctx, func() time.Time { return link.LastHeard(conn) })
+		},
+		Protocols: new(http.Protocols),
 		HTTP2: &http.HTTP2Config{
 			SendPingTimeout: pingAfter, PingTimeout: pingTimeout, WriteByteTimeout: serve.StallTimeout,
 			MaxReadFrameSize:              32 << 10, // a caller counts as silent until a whole frame has come

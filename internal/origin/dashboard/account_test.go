@@ -79,7 +79,7 @@ func (f *fixture) disks() (disks []string) {
 func TestADownHostsDisksOutlastTheOrigin(t *testing.T) {
 	watching(t, 1, func(f *fixture) {
 		f.report(0, originapi.Report{VMs: []originapi.VM{{Name: "kept", Kept: true}, {Name: "live", Boot: time.Second}}})
-		f.Leave(addr(0))
+		f.Leave(addr(0), time.Now())
 		f.Forget(addr(0)) // a restarted origin's roster is empty
 		for range 2 {
 			f.restartOrigin()
@@ -95,7 +95,7 @@ func TestAVMIsOneWhenItsHostTakesAnotherAddress(t *testing.T) {
 			f.publish("rc")
 			vm := originapi.VM{Name: "vm", Image: "rc", Attached: f.started, Boot: time.Second, Reads: 5}
 			f.report(0, originapi.Report{VMs: []originapi.VM{vm}})
-			f.Leave(addr(0))
+			f.Leave(addr(0), time.Now())
 			if forgottenFirst {
 				f.Forget(addr(0))
 				f.watcher.Forget(addr(0))
@@ -113,5 +113,28 @@ func TestAVMOnOtherBytesOfANameDoesNotCountForTheImage(t *testing.T) {
 		f.publish("rc")
 		f.report(0, originapi.Report{VMs: []originapi.VM{{Name: "vm", Image: "rc"}, {Name: "of-another-farm", Image: "rc", Digest: piece.Name{1}}}})
 		f.expect("guests", f.view().Images[0].Guests, 1)
+	})
+}
+
+// N2635.
+func TestBootsThatAreNoLongerTimedStayOutOfTheMedian(t *testing.T) {
+	watching(t, 3, func(f *fixture) {
+		f.publish("rc")
+		boots := func(name string, count int, boot time.Duration, booting bool) (vms []originapi.VM) {
+			for i := range count {
+				vms = append(vms, originapi.VM{Name: fmt.Sprint(name, i), Image: "rc", Attached: f.started, Boot: boot, Booting: booting})
+			}
+			return vms
+		}
+		killed := boots("killed", 2, time.Second, true)
+		killed[0].Outcome, killed[1].Outcome = originapi.JobVanished, originapi.JobVanished
+		f.report(0, originapi.Report{VMs: boots("paused", 3, time.Second, true)})
+		f.report(1, originapi.Report{Detached: killed})
+		f.Leave(addr(0), time.Now())
+		f.expect("with no boot to time", f.view().Images[0].Latest().summary()[8:], ": 5 started, 0 booting, 0 done, 2 cut short, 3 on missing hosts; median -")
+		f.report(2, originapi.Report{VMs: boots("well", 1, 3*time.Second, false)})
+		image := f.view().Images[0]
+		f.expect("median", image.MedianBoot, 3*time.Second)
+		f.expect("cut short", image.CutShort, 2)
 	})
 }

@@ -170,8 +170,8 @@ func TestMissingHostsOutlastTheRoster(t *testing.T) {
 	watching(t, 3, func(f *fixture) {
 		f.report(1, originapi.Report{VMs: []originapi.VM{{Name: "vm", Image: "rc", Booting: true, Boot: time.Second}}})
 		f.expectStates(Up, Booting, Up)
-		f.Leave(addr(1))
-		f.Leave(addr(2))
+		f.Leave(addr(1), time.Now())
+		f.Leave(addr(2), time.Now())
 		time.Sleep(time.Hour)
 		f.expect("hosts in the roster", len(f.Hosts()), 1)
 		f.expect("counts", f.view().Counts, Counts{Up: 1, Missing: 2})

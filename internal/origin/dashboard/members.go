@@ -51,11 +51,16 @@ func (v View) Works() string {
 // OriginList is what hosts and publishers give as --origins. A lone origin does not know by which address it is reached.
 func (v View) OriginList() string {
 	addrs := []string{cmp.Or(v.Health.Self, "ORIGIN:PORT")}
+	var unknown string
 	for _, other := range v.Origins[min(1, len(v.Origins)):] {
-		addrs = append(addrs, other.Addr)
+		if other.MayBeWitness {
+			unknown = ",OTHER_ORIGINS"
+		} else {
+			addrs = append(addrs, other.Addr)
+		}
 	}
 	slices.Sort(addrs)
-	return strings.Join(addrs, ",")
+	return strings.Join(addrs, ",") + unknown
 }
 
 // Witness is one witness, as an origin finds it.

@@ -78,7 +78,7 @@ func TestTroubleThatIsHeardOfLateKeepsItsAge(t *testing.T) {
 		time.Sleep(10 * time.Minute)
 		f.report(0, originapi.Report{Dated: time.Now(), FailedWrites: 1, Failed: failed})
 		f.expect("the last failure", f.view().LastFailure.Sub(failed), "0s")
-		f.Leave(addr(0))
+		f.Leave(addr(0), time.Now())
 		f.Forget(addr(0))
 		f.watcher.Forget(addr(0))
 		f.expect("once its host is forgotten", f.view().LastFailure.Sub(failed), "0s")

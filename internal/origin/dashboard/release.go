@@ -69,7 +69,7 @@ func waitSince(start time.Time, vms []*VM) WholeWait {
 }
 
 // Length spells the wait.
-func (w WholeWait) Length() string { return atLeast(w.Booting+w.CutShort > 0, Span(w.Wait)) }
+func (w WholeWait) Length() string { return atLeast(w.Booting+w.Unfinished() > 0, Span(w.Wait)) }
 
 // Parts spells what the wait was made of.
 func (r Release) Parts() string {

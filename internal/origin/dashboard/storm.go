@@ -25,8 +25,9 @@ type Tally struct {
 	Booting      int           `json:"booting"`
 	Booted       int           `json:"booted"`
 	CutShort     int           `json:"cut_short"`
-	HeldUp       int           `json:"held_up"` // their attaches took over 2 s
-	MedianBoot   time.Duration `json:"median_boot_ns"`
+	HostMissing  int           `json:"host_missing"`   // their hosts went missing during their boots, which may yet go on
+	HeldUp       int           `json:"held_up"`        // their attaches took over 2 s
+	MedianBoot   time.Duration `json:"median_boot_ns"` // of those that are booting or booted, or 0
 	Reads        int64         `json:"reads"`
 	SlowReads    int64         `json:"slow_reads"`
 	FailedReads  int64         `json:"failed_reads"`
@@ -41,6 +42,7 @@ type Tally struct {
 // tally takes VMs with the slowest boot first.
 func tally(vms []*VM) Tally {
 	t := Tally{Guests: len(vms), Slowest: []VM{}}
+	var timed []time.Duration // the others' clocks have stopped early, so they would make the storm look fast
 	for _, vm := range vms {
 		if vm.Boot > 0 {
 			t.Boots++
@@ -51,10 +53,15 @@ func tally(vms []*VM) Tally {
 		switch {
 		case vm.inProgress():
 			t.Booting++
+		case vm.stranded():
+			t.HostMissing++
 		case vm.Booting || vm.Interrupted:
 			t.CutShort++
 		case vm.Boot > 0:
 			t.Booted++
+		}
+		if vm.Boot > 0 && (vm.inProgress() || !vm.Booting && !vm.Interrupted) {
+			timed = append(timed, vm.Boot)
 		}
 		if vm.heldUp() {
 			t.HeldUp++
@@ -66,10 +73,21 @@ func tally(vms []*VM) Tally {
 		t.FromPeers += vm.FromPeers
 		t.FromOrigins += vm.FromOrigins
 	}
-	if t.Boots > 0 {
-		t.MedianBoot = vms[t.Boots/2].Boot
+	if len(timed) > 0 {
+		t.MedianBoot = timed[len(timed)/2]
 	}
 	return t
+}
+
+// Unfinished counts the boots that were not seen to finish, and are not seen to go on.
+func (t Tally) Unfinished() int { return t.CutShort + t.HostMissing }
+
+// Median spells the median boot.
+func (t Tally) Median() string {
+	if t.MedianBoot == 0 {
+		return "-"
+	}
+	return Span(t.MedianBoot)
 }
 
 // storms takes an image's VMs with the slowest boot first, and returns the latest storm first. VMs that never read make no storm.

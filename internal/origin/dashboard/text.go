@@ -78,7 +78,7 @@ func (f Farm) WriteText(w io.Writer) {
 
 func (image Image) writeText(w io.Writer, hosts int) {
 	fmt.Fprintf(w, "\nimage %s: %d boots, median %s; %d reads, %d over 2 s, %d failed; %s from peers, %s from origins\n",
-		plain(image.Name), image.Boots, Span(image.MedianBoot), image.Reads, image.SlowReads, image.FailedReads,
+		plain(image.Name), image.Boots, image.Median(), image.Reads, image.SlowReads, image.FailedReads,
 		Size(image.FromPeers), Size(image.FromOrigins))
 	fmt.Fprintf(w, "  %s; on %s; warm on %s", image.progress(), english.Plural(len(image.Origins), "origin", ""), image.Warm.Of(hosts))
 	if len(image.Tags) > 0 {
@@ -91,7 +91,7 @@ func (image Image) writeText(w io.Writer, hosts int) {
 			fmt.Fprintln(w, "    so far: a guest that starts now still counts")
 		}
 		for _, site := range release.Sites {
-			fmt.Fprintf(w, "    at site %s %s: %s; median %s\n", plain(cmp.Or(site.Site, "-")), site.Length(), site.progress(), Span(site.MedianBoot))
+			fmt.Fprintf(w, "    at site %s %s: %s; median %s\n", plain(cmp.Or(site.Site, "-")), site.Length(), site.progress(), site.Median())
 		}
 	}
 	if len(image.Storms) > 1 {
@@ -110,13 +110,16 @@ func (image Image) writeText(w io.Writer, hosts int) {
 }
 
 func (s Storm) summary() string {
-	return fmt.Sprintf("%s: %s; median %s", Clock(s.Began), s.progress(), Span(s.MedianBoot))
+	return fmt.Sprintf("%s: %s; median %s", Clock(s.Began), s.progress(), s.Median())
 }
 
 func (t Tally) progress() string {
 	text := fmt.Sprintf("%d started, %d booting, %d done", t.Guests, t.Booting, t.Booted)
 	if t.CutShort > 0 {
 		text += fmt.Sprintf(", %d cut short", t.CutShort)
+	}
+	if t.HostMissing > 0 {
+		text += fmt.Sprintf(", %d on missing hosts", t.HostMissing)
 	}
 	if t.HeldUp > 0 {
 		text += fmt.Sprintf(", %d held up in attach", t.HeldUp)

@@ -160,14 +160,18 @@ type Health struct {
 // Origin is one origin in a View.
 type Origin struct {
 	Addr    string `json:"addr"`
-	Up      bool   `json:"up"` // if not, only Problems may be set
+	Up      bool   `json:"up"` // if not, only Problems and MayBeWitness may be set
 	HostsUp int    `json:"hosts_up"`
+	// MayBeWitness marks a peer that does not answer, in a farm that has no log yet to say what it is.
+	MayBeWitness bool `json:"may_be_witness,omitempty"`
 	pieceserver.Stats
 	Health
 }
 
 // Origin describes the one that gave the view.
-func (v View) Origin(addr string) Origin { return Origin{addr, true, v.Counts.Up, v.Served, v.Health} }
+func (v View) Origin(addr string) Origin {
+	return Origin{Addr: addr, Up: true, HostsUp: v.Counts.Up, Stats: v.Served, Health: v.Health}
+}
 
 // Farm is the fullest of the origins' views, and what each origin says of itself.
 type Farm struct {

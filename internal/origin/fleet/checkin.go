@@ -53,7 +53,7 @@ func (f *Fleet) CheckIn(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 		defer f.unlistIfLeft(hello.Caller.ID)
-		defer f.config.Roster.Leave(hello.Self.Addr)
+		defer func() { f.config.Roster.Leave(hello.Self.Addr, serve.LastHeard(ctx)) }()
 	}
 	if err := v.send(f.welcome(v, clash)); err != nil {
 		return err

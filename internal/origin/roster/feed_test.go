@@ -59,7 +59,7 @@ func TestAfterARestartAHostIsSentOnlyWhatHasChanged(t *testing.T) {
 			host.hear(after(time.Millisecond))
 		}
 		must.Pass(t, r.Join(originapi.Hello{Self: grid.Member{Addr: "new:1"}}))
-		r.Leave("h3:1")
+		r.Leave("h3:1", time.Now())
 		host.hear(after(gatheringLull / 2))
 		if len(host.view) != 2 || !host.view["h3:1"].Down {
 			t.Errorf("while hosts returned it heard of %d, want the newcomer and the one that left", len(host.view))
@@ -84,7 +84,7 @@ func TestAnyHostEndsWithTheOriginsRoster(t *testing.T) {
 				member := all[random.IntN(60)]
 				member.Mbit = random.IntN(8) / 7
 				if r.Up(member.Addr) {
-					r.Leave(member.Addr)
+					r.Leave(member.Addr, time.Now())
 				} else if !r.Forget(member.Addr) {
 					must.Pass(t, r.Join(originapi.Hello{Self: member, Returning: random.IntN(4) > 0}))
 				}

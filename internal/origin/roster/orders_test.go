@@ -82,7 +82,7 @@ func TestProgressCountsOnlyThisOrderAndHostsInService(t *testing.T) {
 		}
 		r.SetReport(addr, 1, report)
 	}
-	r.Leave("down:1")
+	r.Leave("down:1", time.Now())
 	want := map[string]originapi.WarmOutcome{"done:1": done, "earlier:1": {State: originapi.WarmPending}, "down:1": {}, "drained:1": {Drained: true}}
 	if got := r.Warm(originapi.WarmOrder{ID: "new"}).Hosts; !reflect.DeepEqual(got, want) {
 		t.Errorf("got %v", got)

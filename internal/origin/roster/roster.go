@@ -36,7 +36,7 @@ const (
 // Host is a member and its latest report.
 type Host struct {
 	grid.Member
-	Since    time.Time        `json:"since"`           // when it last came up or went down
+	Since    time.Time        `json:"since"`           // when it last came up or, if it is Down, was last heard
 	Reported time.Time        `json:"reported"`        // zero before its first report
 	Report   originapi.Report `json:"report"`          // shared: do not change it
 	Clash    bool             `json:"clash,omitempty"` // several hosts have its address; for the origin to fill in
@@ -46,6 +46,7 @@ type entry struct {
 	Host
 	checkIns   int         // open now; after a restart the old one may outlast the new one's start
 	reportedOn uint64      // the check-in that brought Report
+	heard      time.Time   // the latest on any check-in that has ended
 	busy       bool        // it is up, and says that its guests are
 	expiry     *time.Timer // runs while the host is Down
 	// weightChanges keeps a faulty host from having its row deal its shares over and over.
@@ -153,16 +154,19 @@ func (r *Roster) Join(hello originapi.Hello) error {
 	return nil
 }
 
-// Leave ends a check-in. A host with none left is Down, and is dropped five minutes later.
-func (r *Roster) Leave(addr string) {
+// Leave ends a check-in, on which the host was last heard at some time. A host with none left is Down, and is dropped five minutes later.
+func (r *Roster) Leave(addr string, heard time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	e := r.hosts[addr]
 	e.checkIns--
+	if heard.After(e.heard) {
+		e.heard = heard
+	}
 	if e.checkIns > 0 || r.closed {
 		return
 	}
-	e.Down, e.Since = true, time.Now()
+	e.Down, e.Since = true, e.heard
 	r.setBusy(e, false)
 	e.expiry = time.AfterFunc(linger, func() { r.drop(addr, linger) })
 	r.announce(addr)

@@ -66,13 +66,13 @@ func TestLifeOfAHost(t *testing.T) {
 		join()
 		expect(0, up)
 		join() // restarted, while the old check-in lingers
-		r.Leave(host.Addr)
+		r.Leave(host.Addr, time.Now())
 		expect(time.Second)
-		r.Leave(host.Addr)
+		r.Leave(host.Addr, time.Now())
 		expect(time.Minute, down)
 		join()
 		expect(time.Hour, up)
-		r.Leave(host.Addr)
+		r.Leave(host.Addr, time.Now())
 		expect(linger-1, down)
 		expect(1, originapi.Update{Gone: []string{"a:1"}, Settled: true})
 	})
@@ -132,10 +132,10 @@ func TestALargeFarmHearsOfMembersSeldomAndOfOrdersAtOnce(t *testing.T) {
 		after(2 * settle)
 		updates := 0
 		for _, member := range fleet(100) {
-			r.Leave(member.Addr)
+			r.Leave(member.Addr, time.Now())
 			updates += len(after(10 * time.Millisecond))
 		}
-		r.Leave(fleet(101)[100].Addr)
+		r.Leave(fleet(101)[100].Addr, time.Now())
 		r.Warm(originapi.WarmOrder{ID: "a"})
 		if last := after(coalesce); updates > 3 || len(last) != 1 || len(last[0].Orders) != 1 {
 			t.Errorf("a second of departures took %d updates, and an order brought %+v", updates, last)
@@ -160,6 +160,6 @@ func TestAnAbandonedCheckInDoesNotTakeBackANewerReport(t *testing.T) {
 	expect("a report by a clock that was set back, while the old check-in lasts", 2, 10, 35, true)
 	expect("an older report from before the clock was set back", 1, 10, 45, false)
 	expect("a report of another run", 1, 5, 30, true)
-	r.Leave("a:1")
+	r.Leave("a:1", time.Now())
 	expect("a report by a clock that was set back", 1, 5, 20, true)
 }

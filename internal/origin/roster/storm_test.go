@@ -37,7 +37,7 @@ func TestAStormLastsWhileAnyHostIsBusyButAFewCannotHoldTheFarmForEver(t *testing
 		expect(coalesce, true, "with two hosts busy")
 		say(false, 0)
 		expect(time.Second, true, "with one left")
-		r.Leave(addr(1))
+		r.Leave(addr(1), time.Now())
 		expect(coalesce, false, "with that one dead")
 
 		time.Sleep(time.Minute)

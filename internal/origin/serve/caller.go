@@ -25,6 +25,16 @@ func WithCaller(ctx context.Context, from Caller) context.Context {
 // CallerOf takes a context from WithCaller.
 func CallerOf(ctx context.Context) Caller { return ctx.Value(callerKey{}).(Caller) }
 
+type heardKey struct{}
+
+// WithLastHeard returns the context for a connection, given the function that says when it last brought anything.
+func WithLastHeard(ctx context.Context, heard func() time.Time) context.Context {
+	return context.WithValue(ctx, heardKey{}, heard)
+}
+
+// LastHeard says when a request's caller last sent anything, even the answer to a ping. It takes a context from WithLastHeard.
+func LastHeard(ctx context.Context) time.Time { return ctx.Value(heardKey{}).(func() time.Time)() }
+
 // AuthorOf is CallerOf, as the log records it.
 func AuthorOf(ctx context.Context) catalog.Author {
 	from := CallerOf(ctx)

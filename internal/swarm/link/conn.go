@@ -22,6 +22,10 @@ func Listen(l net.Listener, ring *keys.Ring, config *tls.Config) net.Listener {
 	return gate.ListenTLS(l, ring, config, func(raw net.Conn) net.Conn { return &socket{Conn: raw} })
 }
 
+// LastHeard returns when the other end last sent anything, or hung up. It takes a connection from Listen that has ended its handshake,
+// and carries no link.
+func LastHeard(conn net.Conn) time.Time { return *conn.(*tls.Conn).NetConn().(*socket).heard.Load() }
+
 func clientOn(socket *socket, config *tls.Config) *tls.Conn {
 	config = config.Clone()
 	config.NextProtos = []string{Protocol}

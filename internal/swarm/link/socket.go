@@ -1,10 +1,12 @@
 package link
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -29,6 +31,7 @@ type socket struct {
 	net.Conn
 	raw   syscall.RawConn // nil until adopt, and for a connection that is no real socket
 	onDry func()
+	heard atomic.Pointer[time.Time] // see LastHeard
 
 	mu    sync.Mutex // guards the rest, and is held while a write waits for the kernel
 	batch *[]byte    // nil unless gathering; set until all of it is sent
@@ -68,7 +71,10 @@ func (s *socket) Read(p []byte) (n int, err error) {
 		if s.onDry != nil {
 			s.onDry()
 		}
-		return s.Conn.Read(p)
+		if n, err = s.Conn.Read(p); n > 0 || errors.Is(err, io.EOF) {
+			s.heard.Store(new(time.Now()))
+		}
+		return n, err
 	}
 	var errno syscall.Errno
 	err = s.raw.Read(func(fd uintptr) bool {

@@ -116,12 +116,12 @@ func TestAThousandHostsInABrowser(t *testing.T) {
 	}
 	page.Await(`document.querySelector("#failing tbody").innerText.includes("no space left")`)
 	images := page.Eval(`[...document.querySelectorAll("#images tbody")].map(row => row.innerText.replace(/\s+/g, " ")).join("|")`)
-	for _, want := range []string{"rc-43 1 minute ago origin1:7400 490 of 980 hosts, 490 under way 0 0 0", "|rc-42 nightly 1 hour ago origin1:7400, origin2:7400 980 of 980 hosts 2000 654 1332, 14 cut short "} {
+	for _, want := range []string{"rc-43 1 minute ago origin1:7400 490 of 980 hosts, 490 under way 0 0 0", "|rc-42 nightly 1 hour ago origin1:7400, origin2:7400 980 of 980 hosts 2000 654 1332, 14 on missing hosts "} {
 		if !strings.Contains(images, want) {
 			t.Errorf("%q is not in %q", want, images)
 		}
 	}
-	for _, width := range []int64{390, 800, 1030, 1280} {
+	for _, width := range []int64{390, 800, 1030, 1190, 1280} {
 		page.Do(chromedp.EmulateViewport(width, 900))
 		if cut := page.Eval(`[...document.querySelectorAll("html, .list, td, .rack")].find(e => e.scrollWidth > e.clientWidth)?.outerHTML`); cut != "undefined" {
 			t.Errorf("at %d px this does not fit: %.300s", width, cut)
