@@ -71,11 +71,12 @@ func (o *Origin) Others() []dashboard.Origin {
 	others := slices.Clone(heard.origins)
 	noMajority := errors.Is(o.farm.Status().Problem, raftlog.ErrNoMajority)
 	for i, other := range others {
-		if other.Up && o.overdue(other.Addr) {
+		switch {
+		case other.Up && o.overdue(other.Addr):
 			others[i] = dashboard.Origin{Addr: other.Addr}
-		} else if time.Since(heard.asked) > 2*askPeriod { // a silent member holds up the next round
+		case time.Since(heard.asked) > 2*askPeriod: // a silent member holds up the next round
 			others[i].Works = ""
-		} else if noMajority && other.Works == dashboard.Changes { // it may have said so before the majority was lost
+		case noMajority && other.Works == dashboard.Changes: // it may have said so before the majority was lost
 			others[i].Works = ""
 		}
 	}
