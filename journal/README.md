@@ -331,3 +331,4 @@ current figures. [testing/](testing) has the other testers' reports, with the le
 | [testing/fixes-of-warming-and-reports](testing/fixes-of-warming-and-reports.md) | One regression in standalone reads, and what held in early uploads over a slow link. |
 | [testing/fixes-of-warming-and-reports](testing/fixes-of-warming-and-reports.md) | One regression in standalone reads, and what held in early uploads over a slow link. |
 | [testing/vhost-user-and-the-api](testing/vhost-user-and-the-api.md) | Two faults in the API and the libvirt hook, and what held on vhost-user-blk. |
+| [testing/finding-the-rooms](testing/finding-the-rooms.md) | Ten changes looked up in the guide to the code, seven small bugs of the page and of boxes, and five words with one meaning each. |
