@@ -49,7 +49,8 @@ func TestChangesAreNeverSaidToWorkBesideALostMajority(t *testing.T) {
 				r.witnesses[0].stop()
 				last.watch(15*time.Second, func(view dashboard.View) {
 					if strings.Contains(fmt.Sprint(view.Health.Problems), raftlog.ErrNoMajority.Error()) {
-						if lost = true; view.Service() == dashboard.Changes {
+						lost = true
+						if view.Service() == dashboard.Changes {
 							t.Fatalf("%q stands above %q", view.Works(), view.Health.Problems)
 						}
 					}

@@ -540,7 +540,8 @@ func (c *gatedConn) wait() {
 
 func (c *gatedConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	if c.wait(); c.closed.Load() { // what the gate held back never arrives
+	c.wait()
+	if c.closed.Load() { // what the gate held back never arrives
 		return 0, net.ErrClosed
 	}
 	if c.gate.budget.Load() > 0 && c.gate.budget.Add(-int64(n)) <= 0 {

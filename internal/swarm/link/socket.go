@@ -71,7 +71,8 @@ func (s *socket) Read(p []byte) (n int, err error) {
 		if s.onDry != nil {
 			s.onDry()
 		}
-		if n, err = s.Conn.Read(p); n > 0 || errors.Is(err, io.EOF) {
+		n, err = s.Conn.Read(p)
+		if n > 0 || errors.Is(err, io.EOF) {
 			s.heard.Store(new(time.Now()))
 		}
 		return n, err
