@@ -36,7 +36,7 @@ var program = flag.String("program", "", "test this build of swarmboot, and not 
 
 func TestMain(m *testing.M) { os.Exit(rigtest.Main{M: m}.Run()) }
 
-const page, mib, imageSpec = 4096, 1 << 20, "gen:16MiB"
+const sector, page, mib, imageSpec = 512, 4096, 1 << 20, "gen:16MiB"
 
 // host is a farm of one origin and one host, with the image rc. The tests do not run in parallel: this process opens the files
 // itself, and each child that it starts has them open for a moment too.

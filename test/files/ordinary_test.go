@@ -2,6 +2,7 @@ package files
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -102,6 +103,33 @@ func TestAFileHasHoles(t *testing.T) {
 	pages[page] = 1
 	if start := must.Get(reader.Seek(page, unix.SEEK_DATA)); start != page {
 		t.Errorf("a store that has yet to be written back lies in a hole, which ends at %d", start)
+	}
+}
+
+// N2873: qemu-img rounds a hole up to whole sectors, so it copied the data in a hole's last sector as zeros.
+func TestHolesAreWholeBlocks(t *testing.T) {
+	const blank, size = 32 * mib, 33*mib + sector
+	h := newHost(t)
+	h.attach(fmt.Sprint("--file disk --size ", size))
+	writer := h.open(os.O_WRONLY)
+	must.Pass(t, punch(writer, 0, blank))
+	for _, off := range []int64{blank + 1, blank + page + 700, blank + 4*page - 1, size - 1} {
+		must.Get(writer.WriteAt([]byte{1}, off))
+	}
+	must.Pass(t, writer.Close())
+	reader := h.open(os.O_RDONLY)
+	for _, c := range []struct{ from, data, hole int64 }{
+		{0, blank, 0},
+		{blank, blank, blank + 2*page},
+		{blank + 2, blank + 2, blank + 2*page},
+		{blank + 2*page + 1, blank + 3*page, blank + 2*page + 1},
+		{blank + 3*page, blank + 3*page, blank + 4*page},
+		{blank + 4*page, size - sector, blank + 4*page},
+		{size - sector, size - sector, size},
+	} {
+		if data, hole := must.Get(reader.Seek(c.from, unix.SEEK_DATA)), must.Get(reader.Seek(c.from, unix.SEEK_HOLE)); data != c.data || hole != c.hole {
+			t.Errorf("data begins at %d and a hole at %d, want %+v", data, hole, c)
+		}
 	}
 }
 

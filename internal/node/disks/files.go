@@ -94,6 +94,10 @@ func (t *Table) leaveToFile(pass *clients.Pass, socket string, pid int) (serve b
 	return !pass.IsFileBesideWriter() || slices.ContainsFunc(t.mounts.Of(socket), func(m mounts.Mount) bool { return m.IsServedBy(pid) })
 }
 
+// holeUnit is the size of a file's blocks. As in any file system, a block is data if any of it is: qemu-img rounds a hole up
+// to whole sectors, and would copy the data beside it as zeros.
+const holeUnit = 4096
+
 // Seek implements nodeapi.Node.
 func (t *Table) Seek(ctx context.Context, s nodeapi.Seek) (int64, error) {
 	v, slot, err := t.servedAt(ctx, s.VM, s.Socket)
@@ -104,13 +108,21 @@ func (t *Table) Seek(ctx context.Context, s nodeapi.Seek) (int64, error) {
 	if at < 0 || at >= size {
 		return 0, nodeapi.BadRequest.Errorf("the disk has no byte at %d", at)
 	}
-	err = slots.NewDisk(v.disk, slot, size).Extents(ctx, at, size-at, func(length int64, zero bool) bool {
-		if zero != s.Hole {
-			at += length
+	start := at / holeUnit * holeUnit
+	next, dataEnd, found := start, start, size
+	err = slots.NewDisk(v.disk, slot, size).Extents(ctx, start, size-start, func(length int64, zero bool) bool {
+		switch {
+		case !zero && !s.Hole:
+			found = next / holeUnit * holeUnit
+		case !zero:
+			dataEnd = (next + length + holeUnit - 1) / holeUnit * holeUnit
+		case s.Hole && next+length >= min(dataEnd+holeUnit, size):
+			found = min(dataEnd, size)
 		}
-		return zero != s.Hole
+		next += length
+		return found == size
 	})
-	return at, err
+	return max(at, found), err
 }
 
 // TooOld implements nodeapi.Node. A process whose start is hidden would have no better luck after a restart.
