@@ -1,7 +1,11 @@
 package origin
 
 import (
+	"context"
+	"errors"
+	"strings"
 	"testing"
+	"time"
 
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
@@ -160,6 +164,23 @@ func TestAnOriginWithNoMajorityGivesOnlyNamesThatMayBeStale(t *testing.T) {
 		wantRetry(t, err)
 		if all, _ := r.client(keys.Publisher).List(ctx); len(all.Images) != 1 || all.Doubt == "" {
 			t.Errorf("it lists %+v, with the doubt %q", all.Images, all.Doubt)
+		}
+	})
+}
+
+// N2803: one origin refuses, and the caller's time ends while the other hangs.
+func TestALookupThatRunsOutOfTimeStillGivesAnOriginsReason(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := newFarm(t, 2, 0)
+		r.publishTagged("rc", tinyImage, "latest")
+		r.origins[1].gate.pause()
+		r.origins[0].stop()
+		r.origins[0].start()
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		_, err := r.client(keys.Node).Resolve(ctx, catalog.Ref{Name: "latest"})
+		if wantRetry(t, err); !errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), "cannot confirm") {
+			t.Errorf("the lookup says: %v", err)
 		}
 	})
 }

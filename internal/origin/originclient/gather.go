@@ -78,13 +78,22 @@ func gather[Reply any](ctx context.Context, c *Client, path string, request any,
 			waiting = false
 		case <-ctx.Done():
 			if enough == nil {
-				return nil, retry.Later(fmt.Errorf("waiting for the origins: %w", context.Cause(ctx)))
+				return nil, cutShort(ctx, outcomes)
 			}
 			waiting = false
 		}
 	}
 	slices.SortFunc(outcomes, func(a, b outcome[Reply]) int { return strings.Compare(a.origin, b.origin) })
 	return outcomes, nil
+}
+
+// cutShort is the error of a gather whose context has ended. It has the failures so far only as text, since none of them is the last word.
+func cutShort[Reply any](ctx context.Context, outcomes []outcome[Reply]) error {
+	err := fmt.Errorf("waiting for the origins: %w", context.Cause(ctx))
+	if _, failures := sortOut(outcomes, nil); failures != nil {
+		err = fmt.Errorf("%w; %s", err, failures.Error())
+	}
+	return retry.Later(err)
 }
 
 // sortOut returns the replies of a gather by origin, and its failures joined.
