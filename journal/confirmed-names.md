@@ -37,6 +37,8 @@ answer may be stale. It also deleted `export`'s own warning, two rows of the REA
   client now refuses first, and `TestAStoreThatHasYetToJoinTheFarmGivesNoName` attaches the true image afterwards.
 - **A pair's survivor confirms a word only if no uncommitted entry touches it**, and the second stage of a publish counted as touching its name.
   An origin that died at that moment would have stopped every boot of a release that guests were already booting. A live name keeps its digest, so binding it again no longer counts.
+- **N2842.** A cut-off `gc --keep-last` likewise counted as touching every name, so a tester stopped all boots by name by killing one of a pair during it.
+  It now touches only names that are old enough for its rule. That count includes commits, since an earlier uncommitted entry may make releases of them.
 - **N2720.** A lone origin gives an image from `publish --store` unconfirmed while its log cannot take the name. My first form, 65a12e89, fell through
   from there to "not found", which no job retries. It now says to try again.
 - **Tests that passed for a new reason.** A test that a lone origin does *not* give some name passes trivially once no bare name is given. So I ran the

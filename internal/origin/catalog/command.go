@@ -200,7 +200,8 @@ func (c *Catalog) Touching(word string) func(entry []byte) bool {
 		command := Decode(entry)
 		_, moves := command.Moves(word)
 		return moves || command.Bind != nil && command.Bind.Record.Name == word && notLive != nil ||
-			command.Remove != nil && slices.Contains(command.Remove.Names, word) || command.Retire != nil && !isTag
+			command.Remove != nil && slices.Contains(command.Remove.Names, word) ||
+			command.Retire != nil && !isTag && c.mayRetire(command, word)
 	}
 }
 

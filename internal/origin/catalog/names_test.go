@@ -3,7 +3,9 @@ package catalog
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
@@ -175,5 +177,38 @@ func TestTheSecondStageOfAPublishDoesNotTouchItsName(t *testing.T) {
 	f.do(binding("rc"))
 	if f.Touching("rc")(bind) || !f.Touching("latest")(bind) || !f.Touching("rc")(remove) {
 		t.Error("a live name must be touched by its removal and not by a binding, which touches the tag that it moves")
+	}
+}
+
+// N2842: when one of a pair died during gc --keep-last, the other confirmed no name at all.
+func TestARetentionTouchesOnlyTheNamesThatItMayRemove(t *testing.T) {
+	day := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	for _, c := range []struct {
+		rule    Retention
+		touched []string
+	}{
+		{Retention{KeepLast: 2, Newest: 4}, []string{"rc1", "debug"}},
+		{Retention{KeepLast: 1, Newest: 3}, []string{"rc1", "debug"}},
+		{Retention{KeepLast: 1, Newest: 4, Prefix: "rc"}, []string{"rc1", "rc2"}},
+		{Retention{OlderThan: 60 * time.Hour, Newest: 4}, []string{"rc1", "debug"}},
+		{Retention{KeepLast: 2, Newest: 5}, []string{"rc1", "debug", "rc2", "rc3"}}, // this member has yet to apply the newest
+	} {
+		f, names := newFarm(t), []string{"rc1", "debug", "rc2", "rc3"}
+		for i, name := range names {
+			bind := binding(name)
+			bind.At = day.AddDate(0, 0, i)
+			bind.Bind.Record.Published = bind.At
+			f.do(bind)
+		}
+		retire := Command{Retire: &c.rule, At: day.AddDate(0, 0, len(names))}
+		touched := slices.DeleteFunc(names, func(name string) bool { return !f.Touching(name)(f.begin(retire).Encode()) })
+		if !slices.Equal(touched, c.touched) {
+			t.Errorf("%+v touches %v, and not %v", c.rule, touched, c.touched)
+		}
+		for _, name := range f.do(retire).Retired.Removed {
+			if !slices.Contains(touched, name) {
+				t.Errorf("%+v removes %s, which it does not touch", c.rule, name)
+			}
+		}
 	}
 }

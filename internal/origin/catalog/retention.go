@@ -77,6 +77,27 @@ func (s *State) retire(c Command, rule Retention) (old Retired, err error) {
 	return old, err
 }
 
+// mayRetire is false only if a retention spares a name whatever is applied before it. So it goes only by what never changes, the
+// images' names, numbers and dates, and counts every later image as one that may replace this one.
+func (c *Catalog) mayRetire(command Command, word string) bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	rule := command.Retire
+	image, err := c.state.image(word)
+	if err != nil || c.state.Seq < rule.Newest {
+		return true
+	} else if !strings.HasPrefix(word, rule.Prefix) || rule.OlderThan > 0 && command.At.Sub(image.Published) < rule.OlderThan {
+		return false
+	}
+	later := 0
+	for name, other := range c.state.Names {
+		if name != word && strings.HasPrefix(name, rule.Prefix) && other.Record.Seq >= image.Seq && other.Record.Seq <= rule.Newest {
+			later++
+		}
+	}
+	return later >= rule.KeepLast
+}
+
 // replaced lists the images that have enough newer ones that are safe, the oldest first. Commits are counted apart, so that debug disks push
 // no release out.
 func (s *State) replaced(rule Retention) (old []store.Record) {
