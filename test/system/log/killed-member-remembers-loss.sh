@@ -8,7 +8,7 @@ farm $A; origin A; pub rc1 --tag latest; pub rc2 --tag latest; stop A; snapshot 
 await 10 sb tag rc1 one && sb tag rc1 two && await 10 sb tag rc1 latest --origins $B || broken tag
 stop A B; mv sA first; mv sB second; farm $A $B
 for try in 1 2 3; do # the kill may come too late
-  rm -rf sA sB; cp -a first sA; cp -a second sB; origin B; sleep 1
+  rm -rf sA sB; snapshot first sA; snapshot second sB; origin B; sleep 1
   timeout 20 python3 -c '
 import os, sys, time
 was = os.stat("sB/state.json").st_mtime_ns; open("watching", "w")
