@@ -315,6 +315,7 @@ current figures. [testing/](testing) has the other testers' reports, with the le
 | [newcomer](newcomer.md) | Where a model that knew only the manual stumbled in three tasks. |
 | [manual-disagreements](manual-disagreements.md) | How 18 places where the manual contradicted itself were settled. |
 | [restored-promises](restored-promises.md) | The promises that returned to the manual, each with its test, and how 16 more disagreements were settled. |
+| [testing/restores](testing/restores.md) | Five finds about copied logs and votes that move, what held on four file systems, and three tests that had become weaker. |
 | [testing/uneven-farms](testing/uneven-farms.md) | What held for sites, speeds and upgrades, and which tests failed by chance. |
 | [testing/several-disks-and-files](testing/several-disks-and-files.md) | Eight faults of files and the libvirt hook, and what held for several disks. |
 | [testing/dense-hosts](testing/dense-hosts.md) | Two faults of the write queue, what held under deep queues and failing disks, and five tests that failed by chance. |
