@@ -25,6 +25,22 @@ the reader had by then seen some of the code, and had written the new rows itsel
 
 None of the ten changes was made, so this shows where each would start, and not all that it would touch.
 
+## A second reader
+
+Another model, which had seen nothing of the project, took the same steps with the mended guide. It chose its tasks from the README
+alone, and four of them turned out to be close to the first reader's. So this is less independent of the new rows than it looks.
+
+| Task | Guess | Outcome |
+|---|---|---|
+| 1. Give a job's key a quota of bytes written on a host | `keys/holder.go`, `ingest/upload.go`, `node/datadir/room.go`; `system/keys`, `e2e/room` | **Silent** on the host's side. The key's limits were where the guide said. But `room.go` guards the whole host's space, and one guest's writes are limited in `disk/overlay/admit.go` |
+| 2. Add a placeholder to `run` | `job/command.go`, `node/hypervisor`; `e2e/run` | Right, but **one file short**: `cli/attach.go` joins the two |
+| 3. Add a codec | `image/piece/codec.go` and a new file, `image/publish/pieces.go`; `e2e/publishing`, `formats` | Right, but **one file short**. The flag's file, `cli/release.go`, was named only in another table |
+| 4. Show each host's version on the live page | `originapi/api.go`, `node/status.go`, `dashboard/fleet.go`, `page/page.html`; `e2e/fleet`, `e2e/page` | **Misled.** "The farm's lists of hosts" led to `fleet.go`, which serves the command `hosts`. The page's hosts are in `view.go`. Hosts already report their versions |
+| 5. Prefer the less loaded peer of a rack | `swarm/sched/choose.go`, with a scenario; `faults` | Right |
+
+Each guess had at least one right file, but only one task in five was right in every file. The guide gained a row for task 1, file names
+for tasks 2 and 3, and the commands' names for task 4. Nobody has tried those mends on a fresh task, and none of the changes was made.
+
 ## Small bugs
 
 Each fix has a test that failed before it.
