@@ -333,4 +333,5 @@ current figures. [testing/](testing) has the other testers' reports, with the le
 | [testing/fixes-of-warming-and-reports](testing/fixes-of-warming-and-reports.md) | One regression in standalone reads, and what held in early uploads over a slow link. |
 | [testing/fixes-of-warming-and-reports](testing/fixes-of-warming-and-reports.md) | One regression in standalone reads, and what held in early uploads over a slow link. |
 | [testing/vhost-user-and-the-api](testing/vhost-user-and-the-api.md) | Two faults in the API and the libvirt hook, and what held on vhost-user-blk. |
-| [testing/finding-the-rooms](testing/finding-the-rooms.md) | Ten changes looked up in the guide to the code, seven small bugs of the page and of boxes, and five words with one meaning each. |
+| [testing/finding-the-rooms](testing/finding-the-rooms.md) | Fifteen changes looked up in the guide to the code, seven small bugs of the page and of boxes, and five words with one meaning each. |
+| [testing/second-reading](testing/second-reading.md) | The rewritten manual beside that of 0.6.0, and seven small fixes tried on a real farm. |
