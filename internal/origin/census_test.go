@@ -158,6 +158,27 @@ func TestTheCheckPutsTheCatalogueOnADiskThatWasEmptied(t *testing.T) {
 	})
 }
 
+// N2890: the log that a running origin writes into its emptied folder is no copy, so the other origin's disk can be replaced next.
+func TestAStoreThatWasEmptiedUnderItsOriginIsNotTakenForACopy(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := rigOnRealDisks(t, 2)
+		operator, emptied, replaced := r.client(keys.Publisher), r.origins[0], r.origins[1]
+		r.publish("rc", randomImage(1, 4096))
+		must.Get(operator.Tag(t.Context(), catalog.Tagging{Tag: "latest", Image: catalog.Ref{Name: "rc"}}, 0))
+		emptied.empty("*")
+		r.awaitCheck()
+		replaced.stop()
+		replaced.empty("*")
+		emptied.stop()
+		emptied.start()
+		replaced.start()
+		r.awaitCheck()
+		if image, err := replaced.folder().LookUp("latest"); err != nil || image.Name != "rc" {
+			t.Errorf("the new disk has %+v: %v", image, err)
+		}
+	})
+}
+
 func TestAnImageInUseIsCopiedAlthoughItHasNoRecord(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		r := rigOnRealDisks(t, 2)

@@ -34,15 +34,22 @@ func findFolder(disk vfs.FS, dir string) (*folder, error) {
 }
 
 // keep makes the stamp durable. It comes before a log that names the folder, which would otherwise look like a copy after a power loss.
+// It looks for the stamp each time, since the folder may have been emptied under the running member.
 func (f *folder) keep() error {
-	if f.synced {
-		return nil
-	} else if f.stamp.Note == "" {
-		if err := f.stamp.Renew(stamp.Folder, f.id); err != nil {
+	found, err := stamp.Find(f.disk, f.dir)
+	if err != nil {
+		return err
+	}
+	if f.stamp = found; found.Note != f.id {
+		f.synced = false
+		if err := found.Renew(stamp.Folder, f.id); err != nil {
 			return err
 		}
 	}
-	err := f.disk.SyncDir(f.dir)
+	if f.synced {
+		return nil
+	}
+	err = f.disk.SyncDir(f.dir)
 	f.synced = err == nil
 	return err
 }
