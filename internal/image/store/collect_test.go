@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"pgregory.net/rapid"
@@ -127,16 +128,40 @@ func TestCollectDeletesNothingWhenDamageHidesNeeds(t *testing.T) {
 	}
 }
 
-// Each actor has its own Store, as separate processes would.
 func TestPublishersReadersAndCollectorsTogether(t *testing.T) {
+	t.Run("no collection gives up", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) { workTogether(t, 10*time.Millisecond, nil) })
+	})
+	// The real clock lets the actors meet at any instruction. On crowded cores, Collect's wait for a gap can run out on it.
+	t.Run("in any order", func(t *testing.T) { workTogether(t, 0, ErrPublishing) })
+}
+
+// slowSyncs gives a publish or a collection a length on a virtual clock.
+type slowSyncs struct {
+	vfs.FS
+	delay time.Duration
+}
+
+func (s slowSyncs) SyncDir(path string) error {
+	time.Sleep(s.delay)
+	return s.FS.SyncDir(path)
+}
+
+// workTogether gives each actor its own Store, as separate processes would have. A collection may fail only with the excuse.
+func workTogether(t *testing.T, syncTime time.Duration, excuse error) {
 	dir := t.TempDir()
+	actor := func() *Store {
+		s := open(t, vfs.OS, dir)
+		s.fs = slowSyncs{s.fs, syncTime}
+		return s
+	}
 	kept := newImage("kept", 0, 60, 3)
 	first := newImage("first", 0, 60, 1)
 	must.Pass(t, first.publish(open(t, vfs.OS, dir)), kept.publish(open(t, vfs.OS, dir)), open(t, vfs.OS, dir).Remove("first"))
 	ctx, stop := context.WithCancel(t.Context())
 	var background, publishers sync.WaitGroup
 	for range 2 {
-		reader, collector := open(t, vfs.OS, dir), open(t, vfs.OS, dir)
+		reader, collector := actor(), actor()
 		reader.files.limit = 1
 		background.Go(func() {
 			for ctx.Err() == nil {
@@ -146,8 +171,7 @@ func TestPublishersReadersAndCollectorsTogether(t *testing.T) {
 		})
 		background.Go(func() {
 			for ctx.Err() == nil {
-				// On crowded cores the publishers can leave no gap for as long as Collect waits, and it is then to be repeated.
-				if _, err := collector.Collect(ctx, freeRemoved(collector)); err != nil && ctx.Err() == nil && !errors.Is(err, ErrPublishing) {
+				if _, err := collector.Collect(ctx, freeRemoved(collector)); err != nil && ctx.Err() == nil && !errors.Is(err, excuse) {
 					t.Error(err)
 				}
 				time.Sleep(20 * time.Millisecond)
@@ -155,7 +179,7 @@ func TestPublishersReadersAndCollectorsTogether(t *testing.T) {
 		})
 	}
 	for p := range 3 {
-		s := open(t, vfs.OS, dir)
+		s := actor()
 		publishers.Go(func() {
 			for i := range 8 {
 				m := newImage(fmt.Sprint("image-", p, "-", i), i+p, 60, 1+i%3)
@@ -172,6 +196,9 @@ func TestPublishersReadersAndCollectorsTogether(t *testing.T) {
 	publishers.Wait()
 	stop()
 	background.Wait()
+	last := actor()
+	collect(t, last) // nobody has left a pin behind
+	kept.mustBeWhole(t, last)
 }
 
 func TestStoreMatchesAModel(t *testing.T) {
