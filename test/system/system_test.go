@@ -126,6 +126,28 @@ func TestScripts(t *testing.T) {
 	}
 }
 
+func TestOnlyAScriptThatFindsNothingWrongPasses(t *testing.T) {
+	rigtest.NeedRoot(t)
+	for text, want := range map[string]int{
+		"right yes":                       0,
+		"wrong no":                        1,
+		"true | wrong no; right yes":      1,
+		"in_python <<<'wrong(0)'":         1,
+		"broken set-up":                   sandbox.Broken,
+		"false":                           sandbox.Broken,
+		"echo $unset; right yes":          sandbox.Broken,
+		"kill -KILL $$":                   sandbox.Broken,
+		"in_python <<<'1 / 0; right(0)'":  sandbox.Broken,
+		"mkdir fs; own fs; right mounted": sandbox.Broken,
+	} {
+		s := script{name: filepath.Join(t.TempDir(), "script")}
+		must.Do(os.WriteFile(s.name+".sh", []byte(`. "$LIB/preamble.bash"; `+text), 0o600))
+		if code, output := s.run(t); code != want {
+			t.Errorf("%q gave %d, and not %d:\n%s", text, code, want, output)
+		}
+	}
+}
+
 func (s script) expectPass(t *testing.T) {
 	switch code, out := s.run(t); code {
 	case 0:
@@ -161,6 +183,7 @@ func (s script) expectFailure(t *testing.T) {
 }
 
 // run returns the script's verdict. Only one that says WRONG has judged the program, since a shell's own errors exit with 1 too.
+// That word outweighs an exit code of 0, since in a subshell or a pipeline, wrong does not end the script.
 func (s script) run(t *testing.T) (code int, output string) {
 	checkout, binary := must.Get(filepath.Abs(root)), *program
 	if binary == "" {
@@ -184,7 +207,9 @@ func (s script) run(t *testing.T) (code int, output string) {
 		return sandbox.Broken, err.Error()
 	}
 	code, output = cmd.ProcessState.ExitCode(), string(must.Get(os.ReadFile(log.Name())))
-	if code == 1 && !strings.Contains(output, "WRONG: ") {
+	if saysWrong := strings.Contains(output, "WRONG: "); code == 0 && saysWrong {
+		code = 1
+	} else if code == 1 && !saysWrong {
 		code = sandbox.Broken
 	}
 	return code, output
