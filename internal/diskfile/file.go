@@ -194,18 +194,22 @@ func (f *file) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	return f.node.do(in.Unique, (*nbd.Client).Flush)
 }
 
+func isZeroing(in *fuse.FallocateIn) bool {
+	mode := in.Mode &^ unix.FALLOC_FL_KEEP_SIZE
+	return mode == unix.FALLOC_FL_PUNCH_HOLE || mode == unix.FALLOC_FL_ZERO_RANGE
+}
+
 // Fallocate zeroes a range. It cannot reserve space.
 func (f *file) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
-	mode, length := in.Mode&^unix.FALLOC_FL_KEEP_SIZE, f.within(in.Offset, in.Length)
-	if mode != unix.FALLOC_FL_PUNCH_HOLE && mode != unix.FALLOC_FL_ZERO_RANGE {
+	if !isZeroing(in) {
 		return fuse.ENOTSUP
 	}
-	if mode == in.Mode && uint64(length) < in.Length {
+	length := f.within(in.Offset, in.Length)
+	if in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 && uint64(length) < in.Length {
 		return fuse.Status(syscall.ENOSPC)
 	}
 	if status := f.claim(in.Fh, in.Pid, false); !status.Ok() {
 		return status
 	}
-	defer f.attributes.touch()
 	return f.node.do(in.Unique, func(c *nbd.Client) error { return c.Zero(int64(in.Offset), length) })
 }

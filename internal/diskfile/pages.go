@@ -17,7 +17,7 @@ import (
 // pages are what the kernel has cached of a file. The kernel keeps them true to the disk, except in three cases, in which they are dropped:
 //
 //   - A page is read while an asynchronous direct write to it is under way. Linux 6.1 and 6.12 drop pages only before such a write.
-//   - A buffered write or a write-back has failed, so the page has bytes that the disk lacks.
+//   - A change has failed, or its program was killed. The page may then have bytes that the disk lacks, or lack some that the disk has.
 //   - The disk may have been restored from a copy while the file was closed.
 type pages struct {
 	device *os.File
@@ -35,40 +35,61 @@ func writesDirectly(in *fuse.WriteIn) bool { return in.WriteFlags&fuse.WRITE_LOC
 // writesBack tells the write of a mapped page from a program's own.
 func writesBack(in *fuse.WriteIn) bool { return in.WriteFlags&fuse.WRITE_CACHE != 0 }
 
+// span is a range of a file's bytes.
+type span struct{ off, length uint64 }
+
 // dropNotice has the kernel drop a range's pages. A length of 0 stands for all of them.
 type dropNotice struct {
 	fuse.OutHeader
 	fuse.NotifyInvalInodeOut
 }
 
-func newDropNotice(off, length uint64) []byte {
+func newDropNotice(s span) []byte {
 	const notifyInvalidate = 2
 	return bytesOf(&dropNotice{
 		fuse.OutHeader{Length: uint32(unsafe.Sizeof(dropNotice{})), Status: notifyInvalidate},
-		fuse.NotifyInvalInodeOut{Ino: fuse.FUSE_ROOT_ID, Off: int64(off), Length: int64(length)},
+		fuse.NotifyInvalInodeOut{Ino: fuse.FUSE_ROOT_ID, Off: int64(s.off), Length: int64(s.length)},
 	})
 }
 
 // dropUnused drops all pages of a file that nobody has open. That cannot wait, since none is being read or written.
 func (p *pages) dropUnused() {
 	if p.exist.Swap(false) {
-		_, _ = p.device.Write(newDropNotice(0, 0)) // it fails only once the file has gone
+		_, _ = p.device.Write(newDropNotice(span{})) // it fails only once the file has gone
 	}
 }
 
 // drop returns once the pages of a range have gone, whatever becomes of the processes that it needs.
-func (p *pages) drop(off, length uint64) {
+func (p *pages) drop(s span) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for ; ; time.Sleep(watchEvery) {
 		if p.dropper == nil {
 			p.dropper, _ = startDropper(p.device) // the next round tries again
 		}
-		if p.dropper != nil && p.dropper.pass(newDropNotice(off, length)) == nil {
+		if p.dropper != nil && p.dropper.pass(newDropNotice(s)) == nil {
 			return
 		}
 		p.dropper = nil
 	}
+}
+
+// failurePatience is how long a failed change's answer waits for its drop.
+const failurePatience = 200 * time.Millisecond
+
+// dropFailed drops the pages of a failed change, and then has that answered. It never waits.
+// Until the answer, the kernel lets no buffered write begin. A page that went during one could come back with its old bytes.
+//
+// The answer cannot always wait. The writer keeps a page locked if it had no copy of it and filled only a part,
+// and a killed program must be able to die while a read of its pages waits for the node.
+func (p *pages) dropFailed(s span, reply func()) {
+	if !p.exist.Load() {
+		reply()
+		return
+	}
+	reply = sync.OnceFunc(reply)
+	time.AfterFunc(failurePatience, reply)
+	go func() { p.drop(s); reply() }()
 }
 
 // dropper is a process that passes notices to the kernel, and ends with the server. The kernel makes it wait, unkillably, for the

@@ -89,8 +89,11 @@ func (r *relay) hasGuest() bool { return r.handles.usedSince() != 0 }
 func (r *relay) releaseKilled(ctx context.Context) {
 	for retry.Sleep(ctx, watchEvery) {
 		for id, request := range r.node.waiting.sweep(isKilled) {
-			if request.operation != opOpen { // which fails by itself, and must not leave a handle that the kernel never got
-				r.replyWith(id, nil, nbd.Errno(unix.EIO))
+			fail := func() { r.replyWith(id, nil, nbd.Errno(unix.EIO)) }
+			if request.isStray() { // Reads are held from now on, so no page comes back before the node has made the change.
+				r.pages.dropFailed(request.changes, fail)
+			} else if request.operation != opOpen { // which fails by itself, and must not leave a handle that the kernel never got
+				fail()
 			}
 		}
 	}
@@ -181,7 +184,7 @@ func (r *relay) pass(request []byte) bool {
 	}
 	// Stores to a mapping have already succeeded, so their write-back outlasts the thread that began it, which may be exiting.
 	if header.Opcode != opWrite || !writesBack(write) {
-		r.node.waiting.begin(header)
+		r.node.waiting.begin(header, changedBy(header))
 	}
 	if header.Opcode == opRead && !readsDirectly(read) || header.Opcode == opWrite && !writesDirectly(write) {
 		r.pages.exist.Store(true)
@@ -207,8 +210,8 @@ func (r *relay) pass(request []byte) bool {
 func (r *relay) answer(id uint64, payload []byte, code nbd.Errno) {
 	request := r.passed[id]
 	delete(r.passed, id)
-	r.node.waiting.end(id)
 	if headerOf(request).Opcode != opWrite {
+		r.node.waiting.end(id)
 		r.replyWith(id, payload, code)
 		return
 	}
@@ -217,25 +220,39 @@ func (r *relay) answer(id uint64, payload []byte, code nbd.Errno) {
 	if code == 0 {
 		written = bytesOf(&fuse.WriteOut{Size: write.Size})
 	}
-	r.finishWrite(write, code == 0, func() { r.replyWith(id, written, code) })
+	r.finishChange(&write.InHeader, fuse.Status(code), func() { r.replyWith(id, written, code) })
 }
 
 func headerOf(request []byte) *fuse.InHeader {
 	return (*fuse.InHeader)(unsafe.Pointer(unsafe.SliceData(request)))
 }
 
-// finishWrite has a write answered, with the file's time and its cached pages up to date. It never waits, and keeps nothing of in.
-func (r *relay) finishWrite(in *fuse.WriteIn, succeeded bool, reply func()) {
+// changedBy returns the range that a request changes, which is empty for all but a write and a zeroing.
+func changedBy(in *fuse.InHeader) span {
+	switch write, zero := (*fuse.WriteIn)(unsafe.Pointer(in)), (*fuse.FallocateIn)(unsafe.Pointer(in)); {
+	case in.Opcode == opWrite:
+		return span{write.Offset, uint64(write.Size)}
+	case in.Opcode == opFallocate && isZeroing(zero):
+		return span{zero.Offset, zero.Length}
+	}
+	return span{}
+}
+
+// finishChange has a write or a zeroing answered, with the file's time and its cached pages up to date. It never waits, and keeps nothing of in.
+func (r *relay) finishChange(in *fuse.InHeader, status fuse.Status, reply func()) {
 	r.attributes.touch()
-	off, length := in.Offset, uint64(in.Size)
-	switch {
-	case writesDirectly(in) && r.pages.exist.Load():
-		go func() { r.pages.drop(off, length); reply() }()
-	case !writesDirectly(in) && !succeeded: // The writer may have one of the pages locked until the reply.
+	changed, write := changedBy(in), (*fuse.WriteIn)(unsafe.Pointer(in))
+	switch stray := r.node.waiting.end(in.Unique); {
+	case stray: // releaseKilled answers it
+	case in.Opcode == opWrite && writesDirectly(write) && r.pages.exist.Load():
+		go func() { r.pages.drop(changed); reply() }()
+	case status.Ok():
 		reply()
-		go r.pages.drop(off, length)
+	case in.Opcode == opWrite && writesBack(write): // The drop would wait for the write-back's end.
+		reply()
+		go r.pages.drop(changed)
 	default:
-		reply()
+		r.pages.dropFailed(changed, reply)
 	}
 }
 
@@ -255,12 +272,13 @@ func (r *relay) serve(request []byte) {
 	defer buffers.Put(reply)
 	header := headerOf(request)
 	length, _ := r.protocol.HandleRequest([][]byte{request}, [][]byte{reply[:]})
-	r.node.waiting.end(header.Unique)
-	switch {
-	case header.Opcode == opWrite:
+	if changedBy(header).length > 0 {
 		short := bytes.Clone(reply[:length])
-		r.finishWrite((*fuse.WriteIn)(unsafe.Pointer(header)), (*fuse.OutHeader)(unsafe.Pointer(reply)).Status == 0, func() { r.reply(short) })
-	case length > 0: // some requests have no reply
+		r.finishChange(header, fuse.Status(-(*fuse.OutHeader)(unsafe.Pointer(reply)).Status), func() { r.reply(short) })
+		return
+	}
+	r.node.waiting.end(header.Unique)
+	if length > 0 { // some requests have no reply
 		r.reply(reply[:length])
 	}
 }

@@ -20,28 +20,30 @@ type waiting struct {
 
 type waiter struct {
 	thread, operation uint32
+	changes           span // empty unless it changes the disk
 	old, abandoned    bool
 }
 
-func (w waiter) isStray() bool {
-	return w.abandoned && (w.operation == opWrite || w.operation == opFallocate)
-}
+func (w waiter) isStray() bool { return w.abandoned && w.changes.length > 0 }
 
 func newWaiting() *waiting { return &waiting{requests: map[uint64]waiter{}} }
 
-func (w *waiting) begin(in *fuse.InHeader) {
+func (w *waiting) begin(in *fuse.InHeader, changes span) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.requests[in.Unique] = waiter{thread: in.Pid, operation: in.Opcode}
+	w.requests[in.Unique] = waiter{thread: in.Pid, operation: in.Opcode, changes: changes}
 }
 
-func (w *waiting) end(id uint64) {
+// end reports whether the request was an abandoned change, which the caller of sweep answers.
+func (w *waiting) end(id uint64) (stray bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.requests[id].isStray() {
+	stray = w.requests[id].isStray()
+	if stray {
 		w.strays--
 	}
 	delete(w.requests, id)
+	return stray
 }
 
 // state says whether a request is abandoned, and whether it must be held back so as not to overtake a stray change.
@@ -70,7 +72,7 @@ func (w *waiting) sweep(isKilled func(thread uint32) bool) map[uint64]waiter {
 			continue
 		}
 		request.abandoned = true
-		w.requests[id] = request
+		w.requests[id], found[id] = request, request
 		if request.isStray() {
 			w.strays++
 		}
