@@ -19,12 +19,17 @@ import (
 
 // submitWrite makes a write through Linux's AIO, as QEMU does with aio=native, and calls meanwhile while that is under way.
 func submitWrite(t *testing.T, file *os.File) func(data []byte, meanwhile func()) error {
+	submit := submitWriteAt(t, file)
+	return func(data []byte, meanwhile func()) error { return submit(data, 0, meanwhile) }
+}
+
+func submitWriteAt(t *testing.T, file *os.File) func(data []byte, off int64, meanwhile func()) error {
 	var queue uintptr
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&queue)), 0); errno != 0 {
 		t.Fatal(errno)
 	}
 	t.Cleanup(func() { _, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, queue, 0, 0) })
-	return func(data []byte, meanwhile func()) error {
+	return func(data []byte, off int64, meanwhile func()) error {
 		const write = 1
 		request := &struct {
 			_                   [16]byte
@@ -33,7 +38,7 @@ func submitWrite(t *testing.T, file *os.File) func(data []byte, meanwhile func()
 			data                unsafe.Pointer
 			length, offset      uint64
 			_                   [16]byte
-		}{operation: write, fd: uint32(file.Fd()), data: unsafe.Pointer(&data[0]), length: uint64(len(data))}
+		}{operation: write, fd: uint32(file.Fd()), data: unsafe.Pointer(&data[0]), length: uint64(len(data)), offset: uint64(off)}
 		defer runtime.KeepAlive(request)
 		if _, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, queue, 1, uintptr(unsafe.Pointer(&request))); errno != 0 {
 			return errno
