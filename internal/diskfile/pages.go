@@ -12,7 +12,6 @@ import (
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 )
 
 // pages are what the kernel has cached of a file. The kernel keeps them true to the disk, except in three cases, in which they are dropped:
@@ -21,7 +20,7 @@ import (
 //   - A change has failed, or its program was killed. The page may then have bytes that the disk lacks, or lack some that the disk has.
 //   - The disk may have been restored from a copy while the file was closed.
 type pages struct {
-	device int // of /dev/fuse
+	device *os.File
 	// exist is set before the node gets any request that fills a page. A guest that uses only O_DIRECT never sets it, and needs no drop.
 	exist atomic.Bool
 
@@ -56,7 +55,7 @@ func newDropNotice(s span) []byte {
 // dropUnused drops all pages of a file that nobody has open. That cannot wait, since none is being read or written.
 func (p *pages) dropUnused() {
 	if p.exist.Swap(false) {
-		_, _ = unix.Write(p.device, newDropNotice(span{})) // it fails only once the file has gone
+		_, _ = p.device.Write(newDropNotice(span{})) // it fails only once the file has gone
 	}
 }
 
@@ -103,21 +102,7 @@ type dropper struct {
 
 const dropperName = "drop-pages"
 
-// cloneDevice is FUSE_DEV_IOC_CLONE, which joins a new descriptor of /dev/fuse to the connection of another.
-const cloneDevice = 0x8004e500
-
-// startDropper gives the process a descriptor of its own. The kernel fails a server's unanswered reads once the server's descriptor is closed
-// everywhere. A dropper that shared it, and waited for such a read, would keep it open for ever if the holder died too.
-func startDropper(servers int) (_ *dropper, err error) {
-	own, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return nil, err
-	}
-	device := os.NewFile(uintptr(own), "/dev/fuse")
-	defer device.Close()
-	if err := unix.IoctlSetPointerInt(own, cloneDevice, servers); err != nil {
-		return nil, err
-	}
+func startDropper(device *os.File) (_ *dropper, err error) {
 	d := &dropper{process: exec.CommandContext(context.Background(), "/proc/self/exe")}
 	d.process.Args, d.process.Env, d.process.ExtraFiles = []string{dropperName}, []string{"GOMAXPROCS=1"}, []*os.File{device}
 	d.notices, err = d.process.StdinPipe()

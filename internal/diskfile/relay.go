@@ -57,7 +57,7 @@ func newRelay(ctx context.Context, m mounted, node Node, giveUp func()) (*relay,
 	if err != nil {
 		return nil, err
 	}
-	r := &relay{device: int(m.device.Fd()), file: m, handles: handles, attributes: attributes, pages: &pages{device: int(m.device.Fd())}}
+	r := &relay{device: int(m.device.Fd()), file: m, handles: handles, attributes: attributes, pages: &pages{device: m.device}}
 	r.pages.exist.Store(len(handles.rows) > 0)
 	r.node = newConnection(ctx, m.File, r.setPipeline)
 	r.node.countOpens(open)
