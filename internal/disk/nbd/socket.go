@@ -18,6 +18,9 @@ import (
 // sendBuffer lets a whole reply leave in one write. The kernel caps it at net.core.wmem_max.
 const sendBuffer = 2 << 20
 
+// memoryPause is how long a writer waits after the kernel has had no memory for a reply.
+const memoryPause = 10 * time.Millisecond
+
 // restOfRequest is how long a reader waits on its own thread for the rest of a request. A client that is sending a large write needs less.
 var restOfRequest = unix.NsecToTimespec(int64(200 * time.Microsecond))
 
@@ -143,6 +146,8 @@ func (s *socket) Write(p []byte) (sent int, err error) {
 			s.output.Arm(unix.EPOLLOUT)
 			network.Current.Filled()
 			<-s.maybeWritable
+		case errors.Is(err, unix.ENOBUFS), errors.Is(err, unix.ENOMEM): // the client is still there, and a hang-up would pass for its leaving
+			time.Sleep(memoryPause)
 		default:
 			return sent, err
 		}
