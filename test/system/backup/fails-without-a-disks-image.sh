@@ -10,7 +10,7 @@ farm_with_witness $A $B
 origin A; origin B; witness; node 1; pub rc1 --tag latest
 
 stop B; head -c 32M /dev/urandom >rc2.raw; pub rc2 --min-origins 1
-"$SB" attach rc2 --vm test --data n1 >last.log 2>&1 && await 10 "$SB" rm rc2 || broken "attach and rm"; sleep 1
+"$SB" attach rc2 --vm test --data n1 >last.log 2>&1 && await 10 "$SB" rm rc2 || broken "attach and rm"; wait_for reported test
 
 # The link is slow, so that the copy takes a while, as that of a real image does.
 [ "$CONTROL" = 1 ] || tc qdisc add dev lo root tbf rate 10mbit burst 256k latency 50ms || broken tc

@@ -20,7 +20,7 @@ for i in 1 2 3; do
   [ "$CONTROL" = 1 ] || touch end
   [ "$CONTROL" = 1 ] || await 10 grep -q 'waiting for the node' job.log
   kill -TERM $RUN || broken "the run had ended"
-  sleep .1
+  wait_for at_rest $RUN
   node 1
   wait $RUN; code=$?
   if "$SB" inspect new$i >/dev/null 2>&1; then

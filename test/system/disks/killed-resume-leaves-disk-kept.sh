@@ -11,9 +11,9 @@ for end in os.environ.get("ENDS", "KILL HUP TERM PIPE").split():
     if not CONTROL:
         out, full = os.pipe(); os.write(full, bytes(fcntl.fcntl(full, fcntl.F_SETPIPE_SZ, 4096)))  # the command stops at its result
         resume = sp.Popen([SB, "attach", "a", "--vm", end, "--resume", "--ttl", "1h", "--data", "n0"], stdout=full); procs.append(resume)
-        until(lambda: any(v["vm"] == end and not v["kept"] for v in status("n0")["vms"])); time.sleep(.3)
+        until(lambda: any(v["vm"] == end and not v["kept"] for v in status("n0")["vms"])); until(lambda: holds("waits_in", resume.pid, "pipe_write"))
         if end == "PIPE": os.close(out)
-        else: resume.send_signal(getattr(signal, "SIG" + end)); time.sleep(.5); os.read(out, 4096)
+        else: resume.send_signal(getattr(signal, "SIG" + end)); until(lambda: holds("at_rest", resume.pid)); time.sleep(.5); os.read(out, 4096)
         if resume.wait() == 0: finish(1, f"WRONG: after {end} the resume exits 0, and its caller takes it for failed")
     sb("detach", end, "--data", "n0")
     if not os.path.exists("n0/vms/" + end): finish(1, f"WRONG: the resume failed by {end}, and the clean-up deleted the kept disk")

@@ -11,7 +11,7 @@ lone_origin(); image("a", 8); n = node(0); until(lambda: status("n0"))
 d = Disk("a", "v", "n0"); assert d.write(0, b"x" * 4096) == 0; d.s.close(); sb("detach", "v", "--keep")
 out, full = os.pipe(); os.write(full, bytes(fcntl.fcntl(full, fcntl.F_SETPIPE_SZ, 4096)))  # the command stops at its result
 resume = sp.Popen([SB, "attach", "a", "--vm", "v", "--resume"], stdout=full); procs.append(resume)
-until(lambda: not status("n0")["vms"][0]["kept"]); time.sleep(.3)
+until(lambda: not status("n0")["vms"][0]["kept"]); until(lambda: holds("waits_in", resume.pid, "pipe_write"))
 n.send_signal(signal.SIGSTOP); os.close(out); time.sleep(2 if CONTROL else 7); n.send_signal(signal.SIGCONT)
 assert resume.wait() != 0
 time.sleep(.5); sb("detach", "v")

@@ -16,7 +16,9 @@ tc qdisc add dev lo root tbf rate 40mbit burst 256k latency 50ms || broken tc
 [ "$CONTROL" = 1 ] && { : >go; wait $job; }
 "$SB" drain 127.0.0.1:7405 --leave &>leave.out & leave=$!
 "$SB" drain --wait --data n1 &>drain.log & drain=$!
-sleep 1; : >go
+draining() { "$SB" status --json | jq -e '.drain != ""' && at_rest $leave && at_rest $drain; }
+[ "$CONTROL" = 1 ] || wait_for draining
+: >go
 wait $drain || broken "drain --wait"
 "$SB" inspect failed-job &>/dev/null; made=$?
 wait $leave; left=$?

@@ -13,7 +13,9 @@ up() { mount "$loop" fs || broken mount
   await 15 "$SB" status || broken "the host"; }
 down() { stop n; umount fs || broken umount; }
 up 0; sb attach rc1 --vm vm && uri=$("$SB" detach vm --keep) || broken attach; wait_for reported vm; down; cp --sparse=always fs.img original.img
-up "$CONTROL"; sb detach vm --discard && sb rm rc1 && sleep 2 && sb gc --grace 5s && sleep 7 && sb gc --grace 5s || broken "rm or gc"
+up "$CONTROL"; sb detach vm --discard && sb rm rc1 || broken rm
+[ "$CONTROL" = 1 ] || wait_for not spared rc1
+sb gc --grace 5s && sleep 7 && sb gc --grace 5s || broken gc
 mv said answer; down; blkdiscard -f "$loop" 2>said && dd if=original.img of="$loop" bs=64k conv=sparse,fsync status=none || broken restore; up 0; sleep 3
 same "$uri" rc1.raw &>said || wrong "the original's kept disk is lost, since gc said: $(head -n 1 answer)"
 right "the original's kept disk is whole"

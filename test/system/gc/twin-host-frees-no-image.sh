@@ -12,7 +12,9 @@ down() { stop n; umount fs || broken umount; }
 up 5; "$SB" attach rc1 --vm job >/dev/null && uri=$("$SB" detach job --keep) || broken attach; wait_for reported job
 down; cp --sparse=always disk.img original.img
 
-up $((5 + CONTROL)); "$SB" detach job --discard >/dev/null && "$SB" rm rc1 >/dev/null || broken rm; sleep 2; exits 0 gc
+up $((5 + CONTROL)); "$SB" detach job --discard >/dev/null && "$SB" rm rc1 >/dev/null || broken rm
+[ "$CONTROL" = 1 ] || wait_for not spared rc1
+exits 0 gc
 down; dd if=original.img of="$LOOP" bs=4M conv=fsync status=none; up 5
 await 20 sh -c '"$0" gc | grep "still in use on"' "$SB" && exits 0 gc --grace 0
 same rc1.raw "$uri" 2>read.log && right "the original's kept disk is whole"

@@ -22,8 +22,29 @@ await() {
 }
 # wait_for COMMAND... is await for a step of the set-up.
 wait_for() { await 60 "$@" || broken "never: $*"; }
+not() { ! "$@"; }
 listens() { : <>"/dev/tcp/${1/://}"; }
 ended() { ! kill -0 "$1" 2>/dev/null; }
+# at_rest PID tells whether a process has done all that it can for now: it has ended, or no thread runs and no signal waits.
+at_rest() { grep -qs '^State:.Z' "/proc/$1/status" || ! grep -qsE '^(State:.[RD]|(Sig|Shd)Pnd:.*[1-9a-f])' /proc/"$1"/task/*/status; }
+
+# The ID of a process that has ended may by now be another test's. So this kill, [-SIGNAL] [--] ID..., takes any process or group
+# outside the sandbox for one that has ended. All those inside descend from the script's parent, which adopts orphans.
+kill() {
+  local signal=-TERM id code=0
+  [[ $1 != -* || $1 == -- ]] || { signal=$1; shift; }
+  [[ ${1:-} != -- ]] || shift
+  for id in "${@:-}"; do in_sandbox "${id#-}" && builtin kill "$signal" -- "$id" || code=1; done
+  return $code
+}
+in_sandbox() {
+  local stat parent=$1
+  while read -r stat 2>/dev/null <"/proc/${parent:-0}/stat"; do
+    stat=${stat##*) ? }; parent=${stat%% *}
+    [ "$parent" != $PPID ] || return 0
+  done
+  return 1
+}
 
 # Origins are known by the names A to D, the witness by V, and nodes by their numbers. Each has a folder and a log of that name.
 PORT=7400
@@ -54,12 +75,11 @@ node() { # NUMBER: listens on port 7404 + NUMBER. DATA picks another folder, and
   ${AS:-} "${BIN:-$SB}" node --listen "127.0.0.1:$((PORT + 4 + $1))" --data "${DATA:-n$1}" ${memory:+--memory "$memory"} "${@:2}" 2>>"n$1.log" & PID[$1]=$!
   await 30 "${BIN:-$SB}" "${PROBE:-status}" --data "${DATA:-n$1}" || broken "node $1"
 }
-# stop NAME... sends each TERM, or SIG, and waits for its end. The ID of one that has ended may by now be another test's.
-is_child() { grep -qsx "PPid:.$$" "/proc/$1/status"; }
+# stop NAME... sends each TERM, or SIG, and waits for its end.
 stop() {
   local name
   for name; do
-    if is_child "${PID[$name]:-0}"; then { kill "-${SIG:-TERM}" "${PID[$name]}"; wait "${PID[$name]}"; } 2>/dev/null; fi
+    { kill "-${SIG:-TERM}" "${PID[$name]:-}" && wait "${PID[$name]}"; } 2>/dev/null
     unset "PID[$name]"
   done
 }
@@ -76,6 +96,8 @@ pub() {
 }
 # gives WORD IMAGE [FLAG...] tells whether a name or a tag leads to the bytes of IMAGE.raw.
 gives() { rm -f got.raw; timeout 20 "$SB" export "$1" got.raw "${@:3}" >said 2>&1 && cmp -s got.raw "$2.raw"; }
+# recovers IMAGE accepts a loss of the log, which an origin that has only just started may not yet know of, and reads the image.
+recovers() { sb forget --lost-history; gives "$1" "$1"; }
 same() { timeout 30 qemu-img compare -q -f raw -F raw "$1" "$2"; }
 # io DISK REQUEST makes one request of qemu-io's, and disk VM FILTER applies jq to what node 1 knows of a disk.
 io() { timeout 30 qemu-io -f raw "${@:3}" -c "$2" "$1" >said 2>&1; }
@@ -83,6 +105,10 @@ disk() { curl -s --unix-socket n1/control.sock "http://localhost/v1/disks/$1" | 
 # These are events to wait for: that COUNT hosts have checked in, and that the origins know of a VM's disk.
 hosts_up() { "$SB" farm | grep -q "^hosts: $1 up"; }
 reported() { "$SB" vms --all --json | jq -e --arg vm "$1" 'any(.name == $vm)'; }
+# spared IMAGE tells whether gc knows that a host still uses a removed image.
+spared() { "$SB" gc --dry-run 2>&1 | grep "$1.* still in use on"; }
+# waits_in PID FUNCTION tells whether a thread of a process sleeps in that function of the kernel.
+waits_in() { grep -qs "$2" /proc/"$1"/task/*/wchan; }
 # apart PID tells whether a process has a network of its own yet.
 apart() { [ "$(readlink "/proc/$1/ns/net")" != "$(readlink /proc/self/ns/net)" ]; }
 # file_server prints the process ID of this sandbox's serve-files.
@@ -118,7 +144,7 @@ loop_device() {
 
 # in_python [LIBRARY...] runs the rest of the script, which is its input, after farm.py and these files of this folder.
 in_python() {
-  export -f broken own fill loop_device
+  export -f broken own fill loop_device at_rest waits_in
   exec /usr/bin/python3 -c 'import os, sys
 for name in "farm.py", *sys.argv[1:]: exec(compile(open(os.environ["LIB"] + "/" + name).read(), name, "exec"))
 exec(compile(sys.stdin.read(), "the script", "exec"))' "$@"

@@ -7,6 +7,6 @@
 farm $A; origin A; pub rc1 --tag stable; stop A; origin A; pub rc2 --tag latest; stop A
 [ "$CONTROL" = 1 ] || python3 -c 'f = open("sA/log.json", "r+b"); d = f.read(); at = len(d) // 2; f.seek(at); f.write(bytes([d[at] ^ 1]))'
 try_origin A && await 8 gives stable rc1 && gives latest rc2 && right "the origin has its tags"
-stop A; rm -f sA/log.json sA/state.json; origin A; sleep 2; sb forget --lost-history; await 20 gives rc1 rc1 || broken "the origin"
+stop A; rm -f sA/log.json sA/state.json; origin A; await 22 recovers rc1 || broken "the origin"
 gives stable rc1 && gives latest rc2 || wrong "one flipped bit has cost the tags: $(cat said)"
 right "the tags are recovered"

@@ -10,7 +10,7 @@ import datetime, glob, urllib.request, zlib
 A = "127.0.0.1:7000"; farm(A)
 daemon("origin", "origin", "--listen", A, "--store", "s", "--monitor", "127.0.0.1:7480")
 until(answers)
-host = plain_node(1); time.sleep(2)
+host = plain_node(1); until(lambda: "hosts: 1 up" in attempt("farm").stdout)
 open("rc1.raw", "wb").write(os.urandom(4 << 20)); must("publish", "rc1.raw", "--format", "raw", "--name", "rc1")
 uri = must("attach", "rc1", "--vm", "v", "--data", "n1")
 host.terminate(); host.wait()

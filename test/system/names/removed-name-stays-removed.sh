@@ -7,7 +7,7 @@
 farm $A; origin A; pub rc0
 for n in 1 2 3; do # the timer may come in between
   pub rc$n; sb rm rc$n || broken rm; [ "$CONTROL" = 1 ] && sleep 3
-  stop A; rm sA/log.json sA/state.json; origin A; sleep 2; sb forget --lost-history; await 20 gives rc0 rc0 || broken "the origin"
+  stop A; rm sA/log.json sA/state.json; origin A; await 22 recovers rc0 || broken "the origin"
   gives rc$n rc$n && wrong "rm rc$n had exited 0, and the name is live again"
 done
 right "the names stay removed"

@@ -10,7 +10,7 @@ POLL=.05 MEMORY=256MiB
 witnessed $A $B; origin A; origin B; node 1
 head -c 1M /dev/urandom >rc0.raw; head -c 60M /dev/urandom >rc1.raw
 pub rc0 --tag latest
-sleep 6; SIG=KILL stop B
+wait_for sb images --check; SIG=KILL stop B
 pub rc1 --min-origins 1
 holders() { "$SB" images --json | jq '.[] | select(.name == "rc1") | .origins | length'; }; copied() { [ "$(holders)" = 2 ]; }
 [ "$CONTROL" = 1 ] || slow 16mbit

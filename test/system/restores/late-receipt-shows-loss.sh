@@ -8,7 +8,9 @@
 SIZE=1M PROBE=vms
 export SWARMBOOT_ORIGINS=$A; PEERS=none
 origin A; node 1; pub good; pub bad --tag stable; sleep 1; stop A; snapshot sA backup; origin A # a copy by `backup` would give the restore away
-await 10 sb tag good stable && await 10 sb run stable --data n1 -- true || broken tag; sleep 1
+await 10 sb tag good stable && await 10 sb run stable --data n1 -- true || broken tag
+sb tags --json && rollback=$(jq -e '.stable[-1].decision' said) || broken tags
+wait_for jq -e ".body.receipt.number >= $rollback" n1/host.json
 stop 1 A; rm -r sA; cp -a backup sA; origin A
 [ "$CONTROL" = 1 ] && each=5 || each=130
 seq $((4 * each)) | xargs -P 4 -I N "$SB" tag good nightly-N >said 2>&1 || broken "tags: $(tail -n 1 said)"

@@ -8,7 +8,7 @@
 SIZE=1M
 export SWARMBOOT_ORIGINS=$A,$B; PEERS=$A,$B,$V
 all() { origin A; origin B; witness; }
-all; pub rc1; pub rc2; await 10 sb rm rc1 || broken rm; sleep 2; await 10 sb backup --store sB --out backup || broken "backup: $(cat said)"
+all; pub rc1; pub rc2; await 10 sb rm rc1 || broken rm; wait_for test -e sB/removed/rc1; await 10 sb backup --store sB --out backup || broken "backup: $(cat said)"
 stop A B V; rm -r sA sB sV rc1.raw; all; pub rc1
 stop B; rm -r sB; [ "$CONTROL" = 1 ] || cp -a backup sB; try_origin B; sleep 3
 "$SB" export rc1 out.raw >exported 2>&1; exported=$?

@@ -9,7 +9,8 @@ SIZE=2M MEMORY=256MiB PROBE=vms
 
 name_origins $A; origin A; node 1; pub rc1; "$SB" backup --store sA --out backup &>last.log || broken backup
 pub rc2; "$SB" attach rc2 --vm v --data n1 &>last.log || broken attach
-[ "$CONTROL" != 1 ] || "$SB" detach v --data n1; sleep 2
+wait_for reported v
+[ "$CONTROL" != 1 ] || { sb detach v --data n1; wait_for not reported v; }
 stop A; rm -r sA; cp -a backup sA; origin A; wait_for hosts_up 1
 await 15 "$SB" forget --lost-history && await 10 "$SB" gc && "$SB" gc --dry-run &>gc.log || broken "the restore"
 "$SB" verify --store sA &>said || grep -q 7405 gc.log || wrong "gc --dry-run names no host, and verify says: $(tail -n 1 said)"

@@ -19,10 +19,11 @@ await 20 "$SB" images --check || broken "the upgrade"
 [ "$CONTROL" != 1 ] || pub other # any change after the upgrade gives the host a receipt that counts
 latest() { timeout 30 "$SB" run latest --confirmed --json --data n1 -- true 2>said | jq -r .disk.image; }
 [ "$(latest)" = rc2 ] || broken "latest is not rc2 after the upgrade"
-sleep 3
+wait_for jq -e .body.receipt n1/host.json
 
 stop A B; rm -r sA sB; cp -a backup sA; origin A; origin B
 checked_in() { [ "$("$SB" status --json --data n1 | jq '.origins | if type == "array" then length else . end')" = 2 ]; }
-await 20 checked_in || broken "the host has not checked in"; sleep 3
+await 20 checked_in || broken "the host has not checked in"
+sleep 3 # the time that the farm has to notice
 [ "$(latest)" != rc1 ] || wrong "the host that booted latest as rc2 now gets rc1, confirmed and with no warning: $(cat said)"
 right "the old image was not given: $(head -c 200 said)"
