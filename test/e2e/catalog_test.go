@@ -151,7 +151,7 @@ func TestACopiedDataFolderIsAnotherHost(t *testing.T) {
 func TestForgettingAHostWithVMsNeedsForce(t *testing.T) {
 	o, _, _ := withVM(t, 1)
 	must.Pass(t, o.Hosts.Stop())
-	settle()
+	o.originsCount(0)
 	o.fails("forget "+o.Hosts[0].Addr, 1, "has VMs on old")
 	o.run("rm old")
 	o.run("gc", "still in use on "+o.Hosts[0].Addr)

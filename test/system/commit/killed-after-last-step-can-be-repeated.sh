@@ -6,7 +6,7 @@ farm $A; origin A; pub rc1; node 1
 mkfifo out; exec 3<>out; dd if=/dev/zero of=out bs=4k oflag=nonblock 2>/dev/null # fills the pipe
 "$SB" commit job --name debug >out 2>commit.log & PID[commit]=$!
 await 5 "$SB" attach debug --vm peek && wrong "another guest has attached the image of a commit that cannot report"
-SIG=KILL stop commit; sleep 2; exits 1 attach debug --vm peek
+SIG=KILL stop commit; sleep 2; exits 1 attach debug --vm peek # a time in which the commit must not be made
 await 10 "$SB" commit job --name debug || wrong "the repeat fails"
 exits 0 commit job --name debug; exits 0 attach debug --vm peek
 right "the commit was made only once it could report"

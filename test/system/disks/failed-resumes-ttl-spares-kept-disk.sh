@@ -11,6 +11,6 @@ if [ "$CONTROL" != 1 ]; then
   "$SB" "${resume[@]}" >&3 2>first.log & PID[first]=$!; await 2 disk vm '.kept | not'; SIG=KILL stop first
 fi
 "$SB" "${resume[@]}" >/dev/full 2>said && broken "the resume did not fail"
-sb detach vm --keep || broken keep; sleep 10
+sb detach vm --keep || broken keep; sleep 10 # a time in which the disk must not expire
 disk vm .kept >/dev/null || wrong "the time to live of a resume that never succeeded deleted a kept disk"
 right "the disk is still kept"

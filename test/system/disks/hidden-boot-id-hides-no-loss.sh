@@ -24,8 +24,7 @@ class Qemu:  # one process, which reconnects as with the forms that attach print
 import ctypes, fcntl, glob
 sh("mkdir pool fs; mount -t tmpfs -o size=250M tmpfs pool; truncate -s 512M pool/dev; mkfs.xfs -q -K pool/dev; mount -o loop pool/dev fs")
 HARDENED = () if CONTROL else ("unshare", "-m", "sh", "-c", 'mount -t proc -o subset=pid proc /proc && exec "$@"', "-")
-def start():
-    p = daemon("n", "node", "--listen", "127.0.0.1:23200", "--data", "fs/n", "--memory", "128MiB", "--no-keep-awake", prefix=HARDENED); until(lambda: status("fs/n")); return p
+def start(): return node_in("fs/n", prefix=HARDENED)
 n = start(); g = Qemu(json.loads(sb("attach", "a", "--vm", "v", "--data", "fs/n", "--json").stdout)["socket"])
 assert g.do("write -f -P 1 0 2M").startswith("wrote"); sh("sync -f fs"); assert g.do("write -P 2 0 2M").startswith("wrote")
 if os.environ.get("CASE") == "remount":
@@ -36,8 +35,8 @@ else:
         fd = os.open(name, os.O_RDONLY); ctypes.CDLL(None).sync_file_range(fd, ctypes.c_int64(0), ctypes.c_int64(0), 7); os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_DONTNEED); os.close(fd)
     os.remove("pool/filler"); n.terminate(); n.wait()
 start()
-if "refused" in sb("vms", "--data", "fs/n").stdout: finish(0, "the disk is refused")
+if "refused" in sb("vms", "--data", "fs/n").stdout: right("the disk is refused")
 said = [g.do("write -f -P 3 3M 4k"), g.do("read -P 1 0 2M")]
-if said[0].startswith("wrote") and said[1].startswith("read 2097152"): finish(1, "WRONG: the guest has had no error, and reads 0x01 where its write of 0x02 was acknowledged. The log's warnings: " + sp.getoutput("grep WARN n.log"))
-finish(0, f"the guest gets {said}")
+if said[0].startswith("wrote") and said[1].startswith("read 2097152"): wrong("the guest has had no error, and reads 0x01 where its write of 0x02 was acknowledged. The log's warnings: " + sp.getoutput("grep WARN n.log"))
+right(f"the guest gets {said}")
 PY

@@ -7,16 +7,13 @@
 in_python <<'PY'
 lone_origin(); image("a", 8)
 sh("truncate -s 1G dev; mkfs.ext4 -q dev; mkdir fs; mount -o loop dev fs")
-def start(hidden):
-    p = daemon("n", "node", "--listen", "127.0.0.1:23200", "--data", "fs/n", "--memory", "128MiB", "--no-keep-awake",
-        prefix=("unshare", "-m", "sh", "-c", 'mount -t tmpfs none /sys && exec "$@"', "-") if hidden else ())
-    until(lambda: status("fs/n")); return p
+def start(hidden): return node_in("fs/n", prefix=("unshare", "-m", "sh", "-c", 'mount -t tmpfs none /sys && exec "$@"', "-") if hidden else ())
 def refusal(vm):
     time.sleep(2); r = attempt("detach", vm, "--keep", "--force", "--data", "fs/n"); return r.returncode and r.stderr.strip()[-330:]
 n = start(False)
 job = daemon("job", "run", "a", "--vm", "job", "--data", "fs/n", "--", "sh", "-c", 'qemu-io -f raw -c "write 0 4k" "$SWARMBOOT_URI" >/dev/null && touch wrote; sleep 60')
 until(lambda: os.path.exists("wrote")); n.terminate(); n.wait(); n = start(not CONTROL); b = refusal("job")
-if not b: finish(0, "the disk was kept")
+if not b: right("the disk was kept")
 n.terminate(); n.wait(); start(False); assert not refusal("job")
-finish(1, "WRONG: until it saw /sys again, " + b)
+wrong("until it saw /sys again, " + b)
 PY

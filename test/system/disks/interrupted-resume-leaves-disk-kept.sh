@@ -16,6 +16,6 @@ job = sp.Popen(["bash", "-c", script], start_new_session=True, stdout=sp.PIPE, s
 until(lambda: sockets() > 1)  # the resume has called the node; a look that starts a program would be too slow
 time.sleep(.1); os.killpg(job.pid, signal.SIGTERM); time.sleep(.55); d.s.close()  # both fall within the node's wait for the reader
 print(job.communicate()[0], end="")
-if not os.path.exists("n0/vms/v"): finish(1, "WRONG: the resume failed, and the clean-up deleted the kept disk")
-finish(0, "the disk is still kept")
+if not os.path.exists("n0/vms/v"): wrong("the resume failed, and the clean-up deleted the kept disk")
+right("the disk is still kept")
 PY

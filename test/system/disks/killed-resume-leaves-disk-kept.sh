@@ -14,9 +14,9 @@ for end in os.environ.get("ENDS", "KILL HUP TERM PIPE").split():
         until(lambda: any(v["vm"] == end and not v["kept"] for v in status("n0")["vms"])); until(lambda: holds("waits_in", resume.pid, "pipe_write"))
         if end == "PIPE": os.close(out)
         else: resume.send_signal(getattr(signal, "SIG" + end)); until(lambda: holds("at_rest", resume.pid)); time.sleep(.5); os.read(out, 4096)
-        if resume.wait() == 0: finish(1, f"WRONG: after {end} the resume exits 0, and its caller takes it for failed")
+        if resume.wait() == 0: wrong(f"after {end} the resume exits 0, and its caller takes it for failed")
     sb("detach", end, "--data", "n0")
-    if not os.path.exists("n0/vms/" + end): finish(1, f"WRONG: the resume failed by {end}, and the clean-up deleted the kept disk")
-    if any(v["ttl_seconds"] != 720 * 3600 for v in status("n0")["vms"]): finish(1, f"WRONG: the resume failed by {end}, and changed the time to live")
-finish(0, "the disk is still kept")
+    if not os.path.exists("n0/vms/" + end): wrong(f"the resume failed by {end}, and the clean-up deleted the kept disk")
+    if any(v["ttl_seconds"] != 720 * 3600 for v in status("n0")["vms"]): wrong(f"the resume failed by {end}, and changed the time to live")
+right("the disk is still kept")
 PY

@@ -14,8 +14,8 @@ sh("rm -r fs/other")
 for second in range(10):
     for d in guests: assert d.write(0, b"1" * 4096) == 0; d.ask(3, 0, 0); assert d.reply()[0] == 0
     time.sleep(1)
-n.terminate(); assert n.wait() == 0; n = start(); time.sleep(1)
+n.terminate(); assert n.wait() == 0; n = start(); time.sleep(1)  # a time in which no disk may expire
 lost = [vm for vm in vms if not os.path.exists("fs/n/vms/" + vm)]
-if lost: finish(1, f"WRONG: {lost} were deleted 2 s after their last flushed write, while their guests ran: " + sp.getoutput("grep -m1 expired n.log"))
-assert all(connect(path).read(0, 4096) == (0, b"1" * 4096) for path in sockets); finish(0, "every disk has its writes")
+if lost: wrong(f"{lost} were deleted 2 s after their last flushed write, while their guests ran: " + sp.getoutput("grep -m1 expired n.log"))
+assert all(connect(path).read(0, 4096) == (0, b"1" * 4096) for path in sockets); right("every disk has its writes")
 PY

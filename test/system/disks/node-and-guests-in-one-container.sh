@@ -14,10 +14,10 @@ def container(script):  # all that runs in it is killed when the script ends
     start
     '''
     r = sp.run(["unshare", "--pid", "--mount-proc", "--kill-child", "bash", "-c", start + script], capture_output=True, text=True, timeout=120)
-    if r.returncode: finish(1, "WRONG: " + r.stderr[-1500:])
+    if r.returncode: wrong(r.stderr[-1500:])
 container('''guest first; kill -9 $node; wait $node || true; start; busy first
     kill -9 $guest; $SB detach first; [ ! -e n/vms/first ]
     $SB run a -- qemu-io -f raw -c "write 0 4k" {uri}; guest second''')
 container('''busy second; qemu-io -f raw -c "read -P 7 0 4k" -c "write 0 4k" "$($SB attach a --vm second --resume)"; $SB detach second''')
-finish(1, "WRONG: the disk has outlived its new guest") if os.path.exists("n/vms/second") else finish(0, "each disk lasted as long as its user")
+wrong("the disk has outlived its new guest") if os.path.exists("n/vms/second") else right("each disk lasted as long as its user")
 PY

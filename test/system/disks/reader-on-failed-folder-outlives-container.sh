@@ -6,8 +6,7 @@
 . "${LIB:?}/preamble.bash"
 in_python <<'PY'
 o = lone_origin(); image("a", 8)
-def start(data, *prefix):
-    p = daemon("n", "node", "--listen", "127.0.0.1:23200", "--data", data, "--memory", "128MiB", "--no-keep-awake", prefix=prefix); until(lambda: status(data)); return p
+def start(data, *prefix): return node_in(data, prefix=prefix)
 import fcntl
 HOW = os.environ.get("HOW", "immutable"); sh(f"truncate -s 400M fs.img; mkfs.{HOW.replace('immutable', 'ext4')} -q fs.img >/dev/null; mkdir fs; mount -o loop fs.img fs; mount -t tmpfs none /dev/shm")
 n = start("fs/n"); path = json.loads(sb("attach", "a", "--vm", "v", "--json", "--data", "fs/n").stdout)["socket"]; sh("sync -f fs")
@@ -17,5 +16,5 @@ guest = Disk.__new__(Disk); guest.connect(path); assert guest.read(0, 512)[0] ==
 sp.run("chattr -R -i fs/n" if HOW == "immutable" else "umount fs; mount -o loop fs.img fs", shell=True, stderr=sp.DEVNULL)
 if not CONTROL: sh("mount -t tmpfs none /dev/shm")
 n = start("fs/n"); code = attempt("detach", "v", "--data", "fs/n").returncode
-finish(*((0, "the guest has its disk") if code == 75 else (1, f"WRONG: the guest runs, and detach exited {code}")))
+right("the guest has its disk") if code == 75 else wrong(f"the guest runs, and detach exited {code}")
 PY

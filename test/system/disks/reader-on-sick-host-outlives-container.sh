@@ -18,11 +18,11 @@ from datetime import datetime
 new_shm()
 lone_origin(); image("a", 8); n = start()
 path = json.loads(sb("attach", "a", "--vm", "v", "--ttl", "1h", "--json", "--data", "n0").stdout)["socket"]; restart(False)
-if hours_left() > 1: finish(1, "WRONG: nobody has used the disk, and its time to live has not begun")
+if hours_left() > 1: wrong("nobody has used the disk, and its time to live has not begun")
 sh("mount --bind n0/vms/v n0/vms/v; mount -o remount,bind,ro n0/vms/v"); mounts.append(W + "/n0/vms/v")
 guest = Disk.__new__(Disk); guest.connect(path)
 for _ in range(2):
     restart(not CONTROL)
-    if hours_left() < 7 * 24 or attempt("detach", "v", "--data", "n0").returncode != 75: finish(1, "WRONG: the guest runs, and its disk is not in use")
-finish(0, "the guest has its disk")
+    if hours_left() < 7 * 24 or attempt("detach", "v", "--data", "n0").returncode != 75: wrong("the guest runs, and its disk is not in use")
+right("the guest has its disk")
 PY

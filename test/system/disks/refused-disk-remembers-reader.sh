@@ -16,8 +16,8 @@ sh("mount --bind n0/vms/v n0/vms/v; mount -o remount,bind,ro n0/vms/v"); mounts.
 guest = Disk.__new__(Disk); guest.connect(path); assert guest.read(0, 4096)[0] == 0
 n.kill(); n.wait()
 if CONTROL: mend()
-n = start(); time.sleep(1); mend(); time.sleep(3)
+n = start(); time.sleep(1); mend(); time.sleep(3)  # the node tries a refused disk again on a timer
 r = attempt("detach", "v")
-if not os.path.exists("n0/vms/v"): finish(1, "WRONG: the guest runs, and a plain detach has deleted its disk")
-finish(0, "the guest has its disk: " + r.stderr.strip())
+if not os.path.exists("n0/vms/v"): wrong("the guest runs, and a plain detach has deleted its disk")
+right("the guest has its disk: " + r.stderr.strip())
 PY

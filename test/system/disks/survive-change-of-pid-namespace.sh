@@ -8,7 +8,7 @@ lone_origin(); image("a", 8)
 def start(*prefix):
     p = daemon("n", "node", "--listen", "127.0.0.1:23200", "--memory", "128MiB", "--no-keep-awake", prefix=prefix); until(lambda: status("n")); return p
 def stop(): os.kill(int(sp.getoutput(f"cat /proc/{n.pid}/task/*/children 2>/dev/null") or n.pid), signal.SIGTERM); n.wait()
-def need(right, wrong): right or finish(1, "WRONG: " + wrong)
+def need(condition, otherwise): condition or wrong(otherwise)
 n = start(); guest = Disk("a", "v", "n"); assert guest.write(0, b"x" * 512) == 0; path = guest.s.getpeername()
 job = daemon("job", "run", "a", "--vm", "job", "--", "sh", "-c", "touch began; for _ in $(seq 2000); do [ -e end ] && break; sleep .1; done")
 until(lambda: os.path.exists("began"))
@@ -23,5 +23,5 @@ stop(); n = start()
 need(str(os.getpid()) in attempt("detach", "v").stderr, "the node does not know its guest again")
 guest.connect(path); need(guest.read(0, 512) == (0, b"x" * 512) and guest.write(0, bytes(512)) == 0, "the guest cannot go on")
 guest.s.close(); sh("touch end"); job.wait(); any(attempt("detach", "v").returncode == 0 for _ in range(20))
-need(not status("n")["vms"], "a disk has outlived its user"); finish(0, "each disk lasted as long as its user")
+need(not status("n")["vms"], "a disk has outlived its user"); right("each disk lasted as long as its user")
 PY

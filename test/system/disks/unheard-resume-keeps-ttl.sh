@@ -9,8 +9,8 @@ lone_origin(); image("a", 8); n = node(0); until(lambda: status("n0"))
 for vm, ttl in ("cleaned", "1h"), ("left", "5s"):
     sb("attach", "a", "--vm", vm); sb("detach", vm, "--keep", "--ttl", "720h"); sb("attach", "a", "--vm", vm, "--resume", *([] if CONTROL else ["--ttl", ttl]))
 n.kill(); n.wait(); assert os.path.exists("n0/vms/left"), "it expired before the kill"
-n = node(0); until(lambda: status("n0")); sb("detach", "cleaned"); time.sleep(7)
+n = node(0); until(lambda: status("n0")); sb("detach", "cleaned"); time.sleep(7)  # a time in which the disk must not expire
 left = {v["vm"]: v["ttl_seconds"] / 3600 for v in status("n0")["vms"]}
-if left != {"cleaned": 720, "left": 720}: finish(1, f"WRONG: the disks and their hours are {left}")
-finish(0, "both disks have their 30 days")
+if left != {"cleaned": 720, "left": 720}: wrong(f"the disks and their hours are {left}")
+right("both disks have their 30 days")
 PY

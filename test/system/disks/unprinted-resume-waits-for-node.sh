@@ -15,6 +15,6 @@ until(lambda: not status("n0")["vms"][0]["kept"]); until(lambda: holds("waits_in
 n.send_signal(signal.SIGSTOP); os.close(out); time.sleep(2 if CONTROL else 7); n.send_signal(signal.SIGCONT)
 assert resume.wait() != 0
 time.sleep(.5); sb("detach", "v")
-if not os.path.exists("n0/vms/v"): finish(1, "WRONG: the resume could not print, and the clean-up deleted the kept disk")
-finish(0, "the disk is still kept")
+if not os.path.exists("n0/vms/v"): wrong("the resume could not print, and the clean-up deleted the kept disk")
+right("the disk is still kept")
 PY

@@ -11,7 +11,7 @@ origin A; origin B; witness; pub rc1; pub rc2; node 1
 await 10 sb attach rc1 --data n1 --vm vm || broken attach; wait_for reported vm
 [ "$CONTROL" = 1 ] || kill -STOP "${PID[B]}"; SIG=KILL stop 1; sleep 3
 await 15 sb forget 127.0.0.1:7405 --force && grep -q 'forgot host' said || right "the forget is refused: $(cat said)"
-kill -CONT "${PID[B]}"; sleep 5
+kill -CONT "${PID[B]}"; sleep 5 # a time in which the host must not come back
 await 15 sb rm rc1 && await 15 sb gc --grace 0 || broken "gc: $(cat said)"
 grep -q :7405 said && wrong "the host was forgotten and is still dead, but gc says: $(grep -m1 :7405 said)"
 right "the host stays forgotten"

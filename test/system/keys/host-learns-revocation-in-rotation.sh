@@ -14,11 +14,11 @@ MEMORY=256MiB node 1 --key node.key
 await 15 "$SB" run rc1 --confirmed -- true || broken node
 key origin.key --from old.key --role origin --trust new.key
 [ "$CONTROL" = 0 ] || key node.key --from old.key --role node --trust new.key
-sleep 3
+sleep 3 # a daemon reads its key file again once a second has passed
 "$SB" revoke ci --key old.key >revoke.log 2>&1 # exits 75 until the other farm has revoked it too
 "$SB" revoke ci --key both.key >revoke.log 2>&1 || broken revoke
 key node.key --from old.key --role node --trust new.key
-sleep 7
+sleep 7 # the time that the host has to learn it
 for i in 1 2 3; do
   "$SB" revoke ci --key both.key --json >result 2>revoke.log || broken revoke
   jq -e '.unconfirmed | length == 0' result >/dev/null && right "the host has the revocation"

@@ -16,7 +16,7 @@ uses() { "$SB" hosts | grep -w second; }
 await 15 uses || broken "the new key"
 sleep 2
 "$SB" revoke second >revoke.log 2>&1 || broken revoke
-sleep 10
+sleep 10 # the time that the farm has to shut it out
 head -c 4M /dev/urandom >rc2.raw
 "$SB" publish rc2.raw --format raw --name rc2 --tag latest >publish.log 2>&1 || broken publish
 timeout -k 5 20 "$SB" run latest --confirmed -- qemu-img compare -f raw -F raw rc2.raw '{uri}' >job.log 2>&1 &&

@@ -9,9 +9,9 @@ farm_with_witness $A $B
 for label in first second others; do "$SB" keygen --from k --role origin --label $label --out $label.key >/dev/null || broken keygen; done
 [ "$CONTROL" = 1 ] && cp second.key a.key || cp first.key a.key
 origin A --key a.key; origin B --key others.key; witness --key others.key; pub rc1
-sleep 3; mv second.key a.key; sleep 5
+sleep 3; mv second.key a.key; sleep 5 # a daemon reads its key file again once a second has passed
 "$SB" revoke second --force >revoke.log 2>&1 || broken revoke
-sleep 8
+sleep 8 # the time that the farm has to shut it out
 await 15 "$SB" tag rc1 before || broken "a change with the witness"
 stop V; sleep 6
 timeout 30 "$SB" tag rc1 after >tag.log 2>&1 &&

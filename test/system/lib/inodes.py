@@ -1,6 +1,5 @@
 # For the scripts that leave a host no inodes: an origin with the image a, and a node in fs/n, which shares a small ext4 with fs/other.
-def start():
-    p = daemon("n", "node", "--listen", "127.0.0.1:23200", "--data", "fs/n", "--memory", "576MiB", "--no-keep-awake"); until(lambda: status("fs/n")); return p
+def start(): return node_in("fs/n", memory="576MiB")
 def small_host(inodes):  # returns its node
     lone_origin(); image("a", 8)
     sh(f"truncate -s 1G dev; mkfs.ext4 -q -N {inodes} dev; mkdir fs; mount -o loop dev fs; mkdir fs/other")
@@ -18,4 +17,4 @@ def keep_and_drain(note=""):  # ends the script
     time.sleep(2); before = reserve()
     results = [attempt(*a, "--data", "fs/n") for a in (("detach", "failed", "--keep"), ("drain",))]
     text = f"{note}the reserve went from {before} files to {reserve()}, and keep and drain gave {[(r.returncode, r.stderr.strip()[-200:]) for r in results]}"
-    finish(1, "WRONG: " + text) if any(r.returncode or "not saved" in r.stderr for r in results) else finish(0, text)
+    wrong(text) if any(r.returncode or "not saved" in r.stderr for r in results) else right(text)

@@ -33,10 +33,10 @@ def load(guests, seconds, depth=16, rate=float("inf"), think=0, meter=lambda gue
             if time.time() >= due:
                 while room(): at = fresh.pop(); asked[at] = time.time(), meter(i); d.ask(0, at, N); due = max(due, time.time() - .05) + N / rate
             if not select.select([d.s], [], [], max(0, due - time.time()) if room() else 1)[0]:
-                if asked and time.time() - min(asked.values())[0] > 90: finish(1, "WRONG: a read had no answer in 90 s")
+                if asked and time.time() - min(asked.values())[0] > 90: wrong("a read had no answer in 90 s")
                 continue
             err, at, data = d.reply(N); start, mark = asked.pop(at); took.append((time.time() - start, meter(i) - mark))
-            if err or data != os.pread(want.fileno(), N, at): finish(1, f"WRONG: the read at {at} failed, or gave other bytes")
+            if err or data != os.pread(want.fileno(), N, at): wrong(f"the read at {at} failed, or gave other bytes")
             if think: time.sleep(think)
     threads = [threading.Thread(target=guest, args=(i, *g)) for i, g in enumerate(guests)]
     for t in threads: t.start()
@@ -44,5 +44,5 @@ def load(guests, seconds, depth=16, rate=float("inf"), think=0, meter=lambda gue
     return took, nap
 def judge(took, nap, note=""):
     late = sum(t > 2 for t, _ in took); text = f"{late} of {len(took)} reads took over 2 s, and the worst {max(took)[0]:.2f} s{note}"
-    if late and nap > .5: finish(2, f"this machine is too busy to judge, with a wait of {nap:.2f} s for a processor: {text}")
-    finish(1, "WRONG: " + text) if late else finish(0, text)
+    if late and nap > .5: broken(f"this machine is too busy to judge, with a wait of {nap:.2f} s for a processor: {text}")
+    wrong(text) if late else right(text)

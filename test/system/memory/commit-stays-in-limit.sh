@@ -11,5 +11,5 @@ def peak(): return next(int(l.split()[1]) for l in open(f"/proc/{n.pid}/status")
 before = peak()
 if not CONTROL: daemon("commit", "commit", "v", "--name", "c", "--to", O, "--data", "n0")
 time.sleep(10); text = f"the node took {before} MiB for the writes, and then {peak()}"
-finish(1, "WRONG: with --memory 128MiB " + text) if peak() > 128 else finish(0, text)
+wrong("with --memory 128MiB " + text) if peak() > 128 else right(text)
 PY

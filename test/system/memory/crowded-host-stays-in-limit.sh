@@ -13,5 +13,5 @@ def busy(d):
 began, guests = time.time(), [threading.Thread(target=busy, args=(d,)) for d in disks]; [g.start() for g in guests]; [g.join() for g in guests]
 peak = next(int(l.split()[1]) for l in open(f"/proc/{n.pid}/status") if l.startswith("VmHWM")) >> 10
 text = f"with --memory 128MiB the node took {peak} MiB, and the reads {time.time() - began:.0f} s"
-finish(1, "WRONG: " + text) if peak > 128 else finish(0, text)
+wrong(text) if peak > 128 else right(text)
 PY

@@ -13,7 +13,7 @@ for n in range(1, 15):
         if n == 1: broken("the link did not stall")
         continue
     if publish(name, attempt).returncode == 0 and name in images(): safe.append(name)
-healed.set(); time.sleep(3); now = images()
+healed.set(); time.sleep(3); now = images()  # a time in which the late request must not act
 for name in safe:
     if name not in now: wrong(f"publish of {name} exited 0, and an rm killed before it began removed it; publishing again says: {publish(name, attempt).stderr.strip()}")
 right(f"{len(safe)} images stand")

@@ -14,7 +14,7 @@ for n in range(1, 15):
         r = attempt("tag", "rc1", t) if CONTROL else attempt("tag", "--back", t, "--if", "rc2")
         if r.returncode == 0 and t in images()["rc1"]: said[t] = (r.stdout + r.stderr).splitlines()[0]
     elif n == 1: broken("the link did not stall")
-healed.set(); time.sleep(3); now = images()
+healed.set(); time.sleep(3); now = images()  # a time in which the late request must not act
 for t in said:
     if t not in now["rc1"]: wrong(f"the rollback exited 0 ({said[t]}), and then the command killed before it moved {t} to rc2")
 right(f"{len(said)} rollbacks stand")

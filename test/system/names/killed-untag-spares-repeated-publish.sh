@@ -13,7 +13,7 @@ for n in range(1, 141):
         r = attempt("tag", "rc1", t) if CONTROL else attempt("publish", "rc1.raw", "--format", "raw", "--name", "rc1", "--tag", t)
         if r.returncode == 0 and t in images()["rc1"]: said[t] = [l for l in r.stdout.splitlines() if l.startswith(t)]
     elif n == 1: broken("the link did not stall")
-healed.set(); time.sleep(3); now = images()
+healed.set(); time.sleep(3); now = images()  # a time in which the late request must not act
 for t in said:
     if t not in now["rc1"]: wrong(f"the later command exited 0 with {said[t]}, and then the untag that was killed before it deleted {t}")
 right(f"{len(said)} tags stand")

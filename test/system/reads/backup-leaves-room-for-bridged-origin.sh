@@ -30,5 +30,5 @@ s = socket.socket(); s.setsockopt(6, socket.TCP_CONGESTION, b"bbr"); s.connect((
 while True: s.sendall(bytes(1 << 20))'''], stderr=sp.DEVNULL))
 time.sleep(1); took, _ = load(own_shares([Disk("rc1", "vm", f"n{i}") for i in hosts], 256), 5)
 text = f"the guests made {len(took)} reads, and the worst took {max(took)[0]:.2f} s"
-finish(1, "WRONG: " + text) if len(took) < 500 else finish(0, text)
+wrong(text) if len(took) < 500 else right(text)
 PY

@@ -33,5 +33,5 @@ for _ in range(3):
     for _ in range(16): assert d.reply(N)[0] == 0
     took.append(round(time.time() - start, 2))
 text = f"16 reads of 256 KiB took {took} s"
-finish(1, "WRONG: " + text) if max(took) > 2 else finish(0, text)
+wrong(text) if max(took) > 2 else right(text)
 PY

@@ -18,11 +18,11 @@ def guest(d):  # keeps 16 reads of 256 KiB in flight
     while asked or fresh:
         while len(asked) < 16 and fresh: at = fresh.pop(); asked[at] = time.time(); d.ask(0, at, N)
         err, at, data = d.reply(N); took.append(time.time() - asked.pop(at))
-        if err or data != os.pread(want.fileno(), N, at): finish(1, f"WRONG: the read at {at} failed, or gave other bytes")
+        if err or data != os.pread(want.fileno(), N, at): wrong(f"the read at {at} failed, or gave other bytes")
 guests, start = [threading.Thread(target=guest, args=(d,)) for d in disks], time.time()
 for t in guests: t.start()
 for t in guests: t.join()
 spent = time.time() - start; time.sleep(1); copies = sum(status(f"n{i}")["from_origins"] for i in hosts) / (MB << 20)
 text = f"the origins sent the image {copies:.2f} times; the guests took {spent:.1f} s, and the worst read {max(took):.1f} s"
-finish(1, "WRONG: " + text) if copies > 1.5 else finish(0, text)
+wrong(text) if copies > 1.5 else right(text)
 PY

@@ -14,7 +14,7 @@ MB, H = 8, int(os.environ.get("H", 96)); two_origins(MB); hosts = linked_hosts(H
 for i in 0, 1: limit(i, "12mbit" if CONTROL else "4mbit", inward=False)
 def count():
     copies = sum(status(f"n{i}")["from_origins"] for i in hosts) / (MB << 20); text = f"the origins have sent the image {copies:.2f} times"
-    finish(1, "WRONG: " + text) if copies > 1.5 else finish(0, text)
+    wrong(text) if copies > 1.5 else right(text)
 guests = [(Disk("rc1", "vm", f"n{i}"), shuffled(MB, 0)) for i in hosts]
 boot = threading.Thread(target=load, args=(guests, 200), daemon=True); boot.start(); boot.join(16); count()
 PY

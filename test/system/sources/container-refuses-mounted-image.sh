@@ -11,8 +11,8 @@ sh("mkdir -p host/build in fs; truncate -s 64M host/build/disk.raw; mkfs.ext4 -q
 sh("echo rc1 >fs/release")
 volume, path = ("true", "host/build") if CONTROL else ("mount --bind host/build in && mount -t tmpfs none host", "in")
 r = sp.run(["unshare", "-m", "sh", "-c", f'{volume} && exec "$@"', "-", SB, "publish", path + "/disk.raw", "--format", "raw", "--name", "rc1", "--to", O], capture_output=True, text=True)
-if r.returncode: finish(0 if "can be written through" in r.stderr or "open for writing" in r.stderr else 2, "refused: " + r.stderr.strip())
+if r.returncode: (right if "can be written through" in r.stderr or "open for writing" in r.stderr else broken)("refused: " + r.stderr.strip())
 sh(f"qemu-img convert -f raw -O raw '{sb('attach', 'rc1', '--vm', 'vm', '--data', 'n0').stdout.strip()}' got.raw")
 sp.run("e2fsck -fy got.raw", shell=True, capture_output=True)
-finish(1, "WRONG: a mounted image was published. After a check of the file system, a guest's /release is: " + sp.getoutput("debugfs -R 'cat /release' got.raw 2>&1 | tail -n 1"))
+wrong("a mounted image was published. After a check of the file system, a guest's /release is: " + sp.getoutput("debugfs -R 'cat /release' got.raw 2>&1 | tail -n 1"))
 PY

@@ -14,5 +14,5 @@ for name in "rc1", "rc2":
     sh(f"mount {dev}p1 fs && echo {name} >fs/release && umount fs && sync disk.raw"); got.append(publish(dev, name))
 holder.kill(); holder.wait(); sh(f"rm /sys/block/{dev[5:]}; losetup -d {dev}")
 want = publish("disk.raw", "file")
-finish(0, "rc2 has the device's bytes") if got[1] == want else finish(1, f"WRONG: rc2 is {got[1][:12]}, rc1 is {got[0][:12]}, and the device holds {want[:12]}")
+right("rc2 has the device's bytes") if got[1] == want else wrong(f"rc2 is {got[1][:12]}, rc1 is {got[0][:12]}, and the device holds {want[:12]}")
 PY

@@ -14,7 +14,7 @@ sh(f"mkdir dev; mount -t tmpfs none dev; cp -a {dev} dev/disk"); until(lambda: o
 def read_so_far(p): return int(open(f"/proc/{p.pid}/io").read().split()[1])
 def dd(at): sh(f"dd if=new of={dev if CONTROL else dev + 'p1'} bs=1M seek={at - (not CONTROL)} oflag=direct status=none")
 def qemu(at): return sp.run(f"qemu-io -f raw -n -c 'write -s new {at}M 1M' {dev}", shell=True, capture_output=True).returncode
-wrong = []
+torn = []
 for name, path, write in ("a", dev, dd), ("b", dev if CONTROL else "dev/disk", qemu):
     new = os.urandom(M); open("new", "wb").write(new); sh(f"blockdev --flushbufs {dev}")
     p = daemon(name, "publish", path, "--format", "raw", "--name", name, "--to", O)
@@ -22,6 +22,6 @@ for name, path, write in ("a", dev, dd), ("b", dev if CONTROL else "dev/disk", q
     p.send_signal(signal.SIGSTOP); excluded = write(1) or write(700); p.send_signal(signal.SIGCONT)
     if p.wait() or excluded: print(name, "excluded" if excluded else open(name + ".log").read().strip()); continue
     d = Disk(name, name, "n0"); first, last = (d.read(at * M, M)[1] == new for at in (1, 700))
-    if last and not first: wrong.append(f"({name}) exit 0, with the second write and without the first")
-finish(1, "WRONG: " + "; ".join(wrong)) if wrong else finish(0, "nothing torn was published")
+    if last and not first: torn.append(f"({name}) exit 0, with the second write and without the first")
+wrong("; ".join(torn)) if torn else right("nothing torn was published")
 PY

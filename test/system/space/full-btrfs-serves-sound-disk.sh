@@ -14,6 +14,6 @@ stdbuf -oL qemu-io -t writeback -f raw -c 'write -P 7 0 150M' -c 'sleep 50000' "
 wait_for grep -q wrote guest.log
 sync -f fs
 [ "$CONTROL" = 1 ] || for _ in 1 2; do fill fs; sync -f fs; done
-SIG=KILL stop 1; node 1; sleep 3
+SIG=KILL stop 1; node 1; sleep 3 # for a late refusal
 qemu-io -r -f raw -c 'read -P 7 0 150M' "$URI" && "$SB" detach v --keep --force --data fs/n && exit 0
 "$SB" vms --data fs/n; wrong "a sound disk can be neither read nor kept"

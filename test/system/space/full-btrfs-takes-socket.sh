@@ -8,11 +8,11 @@
 in_python <<'PY'
 lone_origin(); image("a", 8)
 sh("truncate -s 1000M dev; mkfs.btrfs -q -K dev >/dev/null; mkdir fs; mount -o loop dev fs")
-def start(): return daemon("n", "node", "--listen", "127.0.0.1:23200", "--data", "fs/n", "--memory", "128MiB", "--no-keep-awake")
+def start(): return start_node_in("fs/n")
 n = start(); until(lambda: status("fs/n")); d = Disk("a", "v", "fs/n"); time.sleep(1.5)
 for i in range(60): assert d.write(i % 8 << 20, os.urandom(1 << 20)) == 0
 if not CONTROL: sh("fill fs; exec 2>/dev/null; mkdir fs/s; head -c 200M /dev/urandom | split -a 6 -b 1900 - fs/s/; true")
-n.terminate(); n.wait(); start(); time.sleep(8); within(30, lambda: status("fs/n")); d.s.close()
+n.terminate(); n.wait(); start(); time.sleep(8); within(30, lambda: status("fs/n")); d.s.close()  # for a late refusal
 r = attempt("detach", "v", "--keep", "--force", "--data", "fs/n")
-finish(1, f"WRONG: detach --keep exits {r.returncode}: {r.stderr}{[l for l in open('n.log') if 'refusing' in l]}") if r.returncode else finish(0, "right")
+wrong(f"detach --keep exits {r.returncode}: {r.stderr}{[l for l in open('n.log') if 'refusing' in l]}") if r.returncode else right("the disk is sound")
 PY

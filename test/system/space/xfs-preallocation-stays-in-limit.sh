@@ -6,7 +6,7 @@
 in_python <<'PY'
 lone_origin(); image("a", 96)
 sh(f"truncate -s 1G dev; mkfs.xfs -q -K dev; mkdir fs; mount -o loop{',allocsize=64k' * CONTROL} dev fs")
-daemon("n", "node", "--listen", "127.0.0.1:23200", "--data", "fs/n", "--memory", "128MiB", "--cache-size", "256MiB", "--no-keep-awake"); until(lambda: status("fs/n"))
+node_in("fs/n", "--cache-size", "256MiB")
 def taken(folder, *how): # du fails if the node renames a file under it, and only a whole count is taken
     counts = (sp.run(["du", "-sm", *how, folder], stdout=sp.PIPE) for _ in range(100))
     return next(int(count.stdout.split()[0]) for count in counts if count.returncode == 0)
@@ -16,5 +16,5 @@ until(lambda: taken("fs/n/cache", "--apparent-size") >= 96, 60)
 while not d.write(written << 20, data): written += 1
 overlay, cache = taken("fs/n/vms/v"), taken("fs/n/cache")
 text = f"under a limit of 256 MiB, ENOSPC came after {written} MiB, and the overlay takes {overlay}; 96 MiB in the cache take {cache}"
-finish(1, "WRONG: " + text) if written < 256 * .85 or overlay > 256 or cache > 96 * 1.15 else finish(0, text)
+wrong(text) if written < 256 * .85 or overlay > 256 or cache > 96 * 1.15 else right(text)
 PY

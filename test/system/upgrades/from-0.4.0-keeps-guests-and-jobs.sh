@@ -4,7 +4,7 @@
 . "${LIB:?}/preamble.bash"
 in_python <<'PY'
 NEW, OLD = SB, release("bd3661c")
-def need(right, wrong): right or finish(1, "WRONG: " + wrong)
+def need(condition, otherwise): condition or wrong(otherwise)
 def start(i): p = node(i); until(lambda: status(f"n{i}")); return p
 SB = OLD
 lone_origin(); image("a", 8)
@@ -23,5 +23,5 @@ for i, end in enumerate((signal.SIGTERM, signal.SIGKILL)):
     for vm in "v", "unused":
         need(attempt("detach", vm).returncode == (75 if killed else 0), f"after {end.name}, the doubt about {vm} is wrong"); sb("detach", vm, "--force")
     left = [(d["vm"], d["kept"]) for d in status(data)["vms"]]; need(left == [("job3", True)], f"the disks are {left}")
-finish(0, "guests and jobs went on")
+right("guests and jobs went on")
 PY
