@@ -107,3 +107,60 @@ On 0.6.0, N2614 needed three tries, because crowded origins sent fewer than the 
 **One failure is unexplained.** In `reads/two-vlans-are-no-rivals`, a guest's socket reached its end in mid-read, and no daemon logged anything. The kernel logged no shortage of memory.
 Four more runs were right. A stray KILL would look like this: process IDs came round within minutes, and older copies of these scripts, which signal processes that have ended, were
 free to run on the machine. But the sender was not seen. The preamble's `stop` now signals only a live child, and a failed set-up in Python lists how each daemon ended.
+
+## A second pass over the sleeps
+
+A model went through every line with a sleep in the scripts and in `e2e`, `faults`, `files` and `history`, and read the scripts in which one might stand for an event.
+Twenty scripts and one Go test now wait for the event, and about twenty pauses whose purpose was not plain state it. Four new events are in the preamble: that a process is at rest after a signal,
+that it waits in a given function of the kernel, that gc spares an image, and that an origin has recovered from a lost log.
+
+| Case | What it waits for | Wrong on |
+|---|---|---|
+| `commit/cancelled-job-is-not-published` | `run` has taken its TERM | 88dce62a |
+| `drain/waits-for-jobs-commit` | The host drains, and both commands are at rest | 88dce62a |
+| `files/reader-can-be-killed` | The read is in FUSE | 88dce62a |
+| `restores/late-receipt-shows-loss`, `upgrades/restore-from-before-gives-no-old-tag` | The host has saved its receipt | 88dce62a |
+| `restores/verify-passes-sound-store`, `backup/fails-without-a-disks-image` | The origins know of the disk | 88dce62a |
+| `restores/old-farms-backup-removes-no-image` | The store has the tombstone | 88dce62a |
+| `names/removed-name-stays-removed`, `log/damaged-log-keeps-tags` | The loss is accepted | 88dce62a |
+| `names/tag-counts-only-origins-with-image`, `log/witness-folder-refuses-publish` | `images --check` | 88dce62a |
+| `monitoring/survives-clock-set-back` | The host is up | 88dce62a |
+| `gc/spares-image-of-cloned-absent-host`, a stated limit | The clone has given the image up | 88dce62a, and today |
+| `gc/twin-host-frees-no-image` | The same | bd3661c |
+| `gc/forget-with-one-origin-frees-nothing` | `images --check` | f99360bd, without the later flag `--stale-ok` |
+| `backup/torn-copy-checks-without-forget` | `images --check` | 923280f7 |
+| `disks/killed-resume-leaves-disk-kept` | The command is stuck at its output, and later has taken its signal | 9b4cd888 |
+| `disks/unprinted-resume-waits-for-node` | The command is stuck at its output | b44dbf74 |
+| `disks/interrupted-resume-leaves-disk-kept` | The command has called the node | b7283189, 5 runs of 5 |
+
+Each passes today. `TestForgettingAHostWithVMsNeedsForce` waits until the origins count the host as down, and was not run against an old build.
+
+**One conversion lost its teeth again.** `interrupted-resume` must end a reader while the node still waits for it. My first look for the event started two programs, and on crowded cores
+the script then passed on the build with the bug. It now reads `/proc/net/unix` itself. A wait adds its own delay, which matters wherever a timer of the program's is already running.
+
+**One was taken back.** `backup/torn-copy-checks-after-missed-removal` passes on 07bfadcb, which first had it as an open bug, with its sleeps or without. The file that its trigger
+put back no longer exists, so no build was at hand against which to check a change.
+
+**A wrong guess:** that the pauses after a change of key file were races. A daemon reads the file again when it next uses its key after a second, so starvation cannot defeat them.
+
+What is left is not all timers. These pauses still stand for a farm that has settled, and were not converted:
+
+- Those whose lapse could fail a sound program: `warming/needs-the-hot-set` and `racks-do-not-share-one-copy`, `backup/verify-reads-past-page-cache`, `disks/clean-remount-keeps-disk`,
+  the three `space/reserve-outlasts-*`, and `settle` in `TestRemovedNamesCostAnIdleOriginNothing`. In the first two, a wait for the result would also excuse a `warm` that returns early.
+- A few dozen whose lapse would only make a case miss its bug, mostly in `log`, `gc`, `upgrades` and the timed scripts of `reads`, with the other uses of `settle` and two of `history`'s staged scenes.
+
+## The Python scripts
+
+They cannot use the preamble's verdicts, since a shell function cannot end the Python process that calls it. So `farm.py` keeps three short functions, and the scripts now call only those,
+where about fifty calls spelled out an exit code and a prefix. Eight copies of a lone node's command line became one. `holds` lets Python wait for the preamble's events.
+Three scripts had a variable named `wrong`, which would have hidden the function just when it was needed. A check of the syntax trees found no other.
+
+## The socket that ended
+
+The cause of the failure in `two-vlans-are-no-rivals` is still not known. Reading the node's NBD server gave one more way to get the same picture: it hung up silently on any failed write, and an injected
+ENOBUFS gave exactly that end of file with nothing logged. That is fixed as [N2900](bugs/N2900-node-hangs-up-without-memory.md). Nothing shows that the kernel gave that error in the failed run,
+so a stray KILL remains as likely. A Python guest whose socket ends now names its node, and says whether that still runs or how it ended, which will tell the two apart.
+
+Many scripts signal a saved process ID, and two helpers computed an ID of 0, the whole group, when their process had gone. The preamble's `kill` now refuses any ID that does not descend from
+the sandbox's keeper. All 67 scripts that use it and run side by side held. It does not reach the few signals sent from `sh -c`, from `os.kill` or from Go tests. Those go to a child that has not been reaped, or to a process
+that was just looked up or must still be running. If such a process ended by a fault, its ID would have to come round within seconds.
