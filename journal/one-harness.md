@@ -111,7 +111,7 @@ free to run on the machine. But the sender was not seen. The preamble's `stop` n
 ## A second pass over the sleeps
 
 A model went through every line with a sleep in the scripts and in `e2e`, `faults`, `files` and `history`, and read the scripts in which one might stand for an event.
-Twenty scripts and one Go test now wait for the event, and about twenty pauses whose purpose was not plain state it. Four new events are in the preamble: that a process is at rest after a signal,
+Twenty scripts and one Go test now wait for the event, and 17 pauses whose purpose was not plain state it. Four new events are in the preamble: that a process is at rest after a signal,
 that it waits in a given function of the kernel, that gc spares an image, and that an origin has recovered from a lost log.
 
 | Case | What it waits for | Wrong on |
