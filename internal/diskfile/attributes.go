@@ -11,23 +11,18 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 )
 
-// attributes are what stat shows of a file, and what its kernel can do.
+// attributes are what stat shows of a file.
 type attributes struct {
 	table *os.File // a copy in memory, for the server's successor
 
 	mu sync.Mutex
-	savedAttributes
-}
-
-type savedAttributes struct {
 	fuse.Attr
-	capabilities uint64 // which the kernel tells only the first server
 }
 
 // loadAttributes returns what the file's last server left in the table, or else the attributes of a new file.
 func loadAttributes(f File, table *os.File) (*attributes, error) {
 	a := &attributes{table: table}
-	if _, err := table.ReadAt(bytesOf(&a.savedAttributes), 0); !errors.Is(err, io.EOF) {
+	if _, err := table.ReadAt(bytesOf(&a.Attr), 0); !errors.Is(err, io.EOF) {
 		return a, err
 	}
 	// The file takes no room of its own. cp and tar look for holes only in a file with fewer blocks than its size needs,
@@ -49,7 +44,7 @@ func loadAttributes(f File, table *os.File) (*attributes, error) {
 
 // save needs a.mu, once the attributes are shared.
 func (a *attributes) save() error {
-	_, err := a.table.WriteAt(bytesOf(&a.savedAttributes), 0)
+	_, err := a.table.WriteAt(bytesOf(&a.Attr), 0)
 	return err
 }
 
@@ -77,20 +72,6 @@ func (a *attributes) set(in *fuse.SetAttrIn) (fuse.Attr, error) {
 	}
 	a.SetTimes(nil, nil, new(time.Now()))
 	return a.Attr, a.save()
-}
-
-func (a *attributes) noteKernel(in *fuse.InitIn) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.capabilities = in.Flags64()
-	_ = a.save() // its page exists already
-}
-
-// allowsUncached reports whether the kernel writes a range's stores back before an uncached handle uses it, as Linux does from 6.6 on.
-func (a *attributes) allowsUncached() bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.capabilities&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
 }
 
 // touch follows each change of the disk, and comes before its reply. So a copy that missed the change is older than the file.

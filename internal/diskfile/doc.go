@@ -31,8 +31,8 @@
 //
 //   - A disk's bytes change only through its file. The holder tells the node of a writable file before anyone can open it, and the node
 //     then refuses every other write (see node/mounts). A read-only file's disk has never been written, and never will be.
-//   - So the kernel's page cache serves the file as it does any other, and no open drops it. [pages] lists when the server has to.
-//     Only a writer with O_DIRECT passes the cache by for all its handles (see handles.chooseCaching).
+//   - So every handle uses the kernel's page cache, and no open drops it. [pages] lists when the server has to. An uncached handle would
+//     take writes side by side, but the write-back of a store could undo one.
 //   - A write is answered only after the node has answered it, and a sync only after the node's flush. Only a store to a mapping
 //     can be in the cache and not on the disk, and the kernel writes it back before it releases the handle.
 //   - A server hangs up before it ends, unless its file is still open. A successor connects at once if it is. The node can so tell

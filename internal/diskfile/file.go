@@ -66,13 +66,6 @@ func (f *file) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.
 	out.Fh = in.Unique &^ resent
 	status := f.addHandle(out.Fh, userOf(in.Pid), access)
 	if status.Ok() {
-		uncached, err := f.handles.chooseCaching(out.Fh, in.Flags&syscall.O_DIRECT != 0 && f.attributes.allowsUncached())
-		if uncached {
-			out.OpenFlags |= fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES
-		}
-		status = fuse.ToStatus(err)
-	}
-	if status.Ok() {
 		status = f.node.do(in.Unique, func(*nbd.Client) error { return nil })
 	}
 	if status.Ok() {
@@ -133,7 +126,7 @@ func (f *file) within(off, length uint64) int64 {
 }
 
 func (f *file) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
-	if isMisaligned(in.Flags, readsDirectly(in), in.Offset, in.Size) {
+	if readsDirectly(in) && !isAligned(in.Offset, in.Size) {
 		return nil, fuse.EINVAL
 	}
 	p := buffer[:f.within(in.Offset, uint64(in.Size))]
@@ -142,10 +135,8 @@ func (f *file) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.Rea
 
 const sector = 512
 
-// isMisaligned reports whether O_DIRECT forbids a range. QEMU finds the size of a file's sectors by what it refuses, and else assumes 4096.
-func isMisaligned(flags uint32, direct bool, off uint64, length uint32) bool {
-	return direct && flags&syscall.O_DIRECT != 0 && (off|uint64(length))%sector != 0
-}
+// isAligned reports whether O_DIRECT may use a range. QEMU finds the size of a file's sectors by what it refuses, and else assumes 4096.
+func isAligned(off uint64, length uint32) bool { return (off|uint64(length))%sector == 0 }
 
 // Lseek finds holes. It may take any range for data, and does so where the node cannot know or does not say.
 func (f *file) Lseek(_ <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
@@ -170,7 +161,7 @@ func (f *file) Lseek(_ <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fu
 }
 
 func (f *file) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
-	if isMisaligned(in.Flags, writesDirectly(in), in.Offset, in.Size) {
+	if writesDirectly(in) && !isAligned(in.Offset, in.Size) {
 		return 0, fuse.EINVAL
 	}
 	p := data[:f.within(in.Offset, uint64(len(data)))]
@@ -187,7 +178,7 @@ func (f *file) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, 
 	return uint32(len(p)), f.node.do(in.Unique, func(c *nbd.Client) error { return write(c, p, int64(in.Offset)) })
 }
 
-// isDurable reports whether a write needs FUA. The kernel does not always send an fsync after a write that passes its cache by.
+// isDurable reports whether a write needs FUA. The kernel sends no fsync after an asynchronous direct write.
 func isDurable(in *fuse.WriteIn) bool { return in.Flags&syscall.O_DSYNC != 0 && writesDirectly(in) }
 
 func (f *file) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {

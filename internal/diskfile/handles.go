@@ -48,16 +48,14 @@ func userOf(thread uint32) user {
 
 // handle is one open of a file. Its size divides a page's, so a kill never cuts the write of one short.
 type handle struct {
-	ID       uint64 // 0 in a free row
-	Opener   user
-	Saw      user // who has been the writer while it was open
-	Wrote    bool
-	Access   uint8  // its O_ACCMODE
-	Mixed    bool   // its mappings may have the stores of several processes
-	Since    uint64 // when its open returned, in the host's ticks; 0 until then
-	Chosen   bool   // Uncached has been set
-	Uncached bool   // its reads and writes pass the page cache by, even without O_DIRECT
-	_        [11]byte
+	ID     uint64 // 0 in a free row
+	Opener user
+	Saw    user // who has been the writer while it was open
+	Wrote  bool
+	Access uint8  // its O_ACCMODE
+	Mixed  bool   // its mappings may have the stores of several processes
+	Since  uint64 // when its open returned, in the host's ticks; 0 until then
+	_      [13]byte
 }
 
 // holds reports whether the writer can write through it.
@@ -148,24 +146,6 @@ func (all *handles) usedSince() (first uint64) {
 		}
 	}
 	return first
-}
-
-// chooseCaching reports whether a new handle must pass the page cache by. One for writing may wish to, since only then can the kernel
-// have several of its writes under way. But a mapping of such a handle empties the cache, and a reader could then bring back the old bytes
-// of a cached write that is under way. So all handles for writing follow the first. It can be repeated.
-func (all *handles) chooseCaching(id uint64, wish bool) (uncached bool, _ error) {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	own := all.find(id)
-	if own < 0 {
-		return false, os.ErrClosed
-	}
-	h := all.rows[own]
-	if first := slices.IndexFunc(all.rows, func(other handle) bool { return other.Access != syscall.O_RDONLY && other.Chosen }); first >= 0 {
-		wish = all.rows[first].Uncached
-	}
-	h.Chosen, h.Uncached = true, wish && h.Access != syscall.O_RDONLY
-	return h.Uncached, all.set(own, h)
 }
 
 // release can be repeated.

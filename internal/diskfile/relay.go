@@ -17,7 +17,7 @@ import (
 )
 
 // The kernel's numbers for the requests that a relay tells apart.
-const opOpen, opRead, opWrite, opRelease, opFsync, opInit, opInterrupt, opFallocate = 14, 15, 16, 18, 20, 26, 36, 43
+const opOpen, opRead, opWrite, opRelease, opFsync, opInterrupt, opFallocate = 14, 15, 16, 18, 20, 36, 43
 
 const (
 	maxWrite = 1 << 20
@@ -68,7 +68,7 @@ func newRelay(ctx context.Context, m mounted, node Node, giveUp func()) (*relay,
 	}
 	r.protocol = fuse.NewProtocolServer(root, &fuse.MountOptions{
 		MaxWrite: maxWrite, MaxBackground: 64, DisableXAttrs: true, ExplicitDataCacheControl: true,
-		ExtraCapabilities: fuse.CAP_ASYNC_DIO | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
+		ExtraCapabilities: fuse.CAP_ASYNC_DIO,
 	})
 	go r.node.maintain(ctx, open > 0, func() {
 		if since := handles.usedSince(); since != 0 && node.TooOld(ctx, since) {
@@ -153,10 +153,7 @@ func (r *relay) take(input *buffer) error {
 	} else if r.pass(input[:length]) {
 		return nil
 	}
-	switch header := headerOf(input[:]); header.Opcode {
-	case opInit:
-		r.attributes.noteKernel((*fuse.InitIn)(unsafe.Pointer(header)))
-	case opRelease: // It never waits, and a later open must not find the handle.
+	if headerOf(input[:]).Opcode == opRelease { // It never waits, and a later open must not find the handle.
 		r.serve(input[:length])
 		return nil
 	}
@@ -176,8 +173,8 @@ func (r *relay) take(input *buffer) error {
 func (r *relay) pass(request []byte) bool {
 	start := unsafe.Pointer(unsafe.SliceData(request))
 	header, read, write := (*fuse.InHeader)(start), (*fuse.ReadIn)(start), (*fuse.WriteIn)(start)
-	fits := func(off uint64, length, flags uint32, direct bool) bool {
-		return length > 0 && length <= nbd.MaxPipelined && off+uint64(length) <= uint64(r.file.Size) && !isMisaligned(flags, direct, off, length)
+	fits := func(off uint64, length uint32, direct bool) bool {
+		return length > 0 && length <= nbd.MaxPipelined && off+uint64(length) <= uint64(r.file.Size) && (!direct || isAligned(off, length))
 	}
 	if header.Opcode == opInterrupt {
 		return true
@@ -193,9 +190,9 @@ func (r *relay) pass(request []byte) bool {
 	switch {
 	case r.pipeline == nil || held:
 		return false
-	case header.Opcode == opRead && fits(read.Offset, read.Size, read.Flags, readsDirectly(read)):
+	case header.Opcode == opRead && fits(read.Offset, read.Size, readsDirectly(read)):
 		r.pipeline.QueueRead(header.Unique, read.Offset, read.Size)
-	case header.Opcode == opWrite && fits(write.Offset, write.Size, write.Flags, writesDirectly(write)) && r.handles.wrote(write.Fh) && !writesBack(write):
+	case header.Opcode == opWrite && fits(write.Offset, write.Size, writesDirectly(write)) && r.handles.wrote(write.Fh) && !writesBack(write):
 		r.pipeline.QueueWrite(header.Unique, write.Offset, request[unsafe.Sizeof(*write):][:write.Size], isDurable(write))
 	case header.Opcode == opFsync:
 		r.pipeline.QueueFlush(header.Unique)

@@ -2,12 +2,14 @@ package files
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"runtime"
+	"sync"
 	"testing"
 	"unsafe"
 
@@ -58,7 +60,7 @@ func submitWriteAt(t *testing.T, file *os.File) func(data []byte, off int64, mea
 // N2601, N2602, N1506, N1847: however a write is made, every way to read has it once it has returned.
 // That holds although pages are read and the file is opened meanwhile, and over a restart of the node and of the file's server.
 func TestEveryReaderHasEveryWrite(t *testing.T) {
-	for name, first := range map[string]int{"cached": 0, "direct": unix.O_DIRECT} { // the first handle for writing sets the mode of all
+	for name, first := range map[string]int{"cached": 0, "direct": unix.O_DIRECT} { // how the first handle for writing is opened
 		t.Run(name, func(t *testing.T) { everyReaderHasEveryWrite(t, first) })
 	}
 }
@@ -134,6 +136,31 @@ func everyReaderHasEveryWrite(t *testing.T, first int) {
 				}
 			}
 		}
+	}
+}
+
+// N2872: a write that passed the cache by was undone by the write-back of a store to another part of its page.
+func TestAStoreUndoesNoWriteToItsPage(t *testing.T) {
+	h := newHost(t)
+	h.attach("--file disk")
+	h.open(os.O_RDWR | unix.O_DIRECT)
+	file := h.open(os.O_RDWR)
+	pages, _ := h.mapping(unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	ctx, stop := context.WithCancel(t.Context())
+	var storing sync.WaitGroup
+	defer storing.Wait()
+	defer stop()
+	storing.Go(func() {
+		for value := byte(0); ctx.Err() == nil; value++ {
+			must.Do(copyByKernel(pages[page/2:], []byte{value}))
+			runtime.Gosched()
+		}
+	})
+	for turn := range 500 {
+		want, got := []byte{byte(turn)}, []byte{0}
+		must.Get(file.WriteAt(want, 0))
+		must.Get(file.ReadAt(got, 0))
+		h.expect("the writer", got, want)
 	}
 }
 
