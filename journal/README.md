@@ -182,7 +182,8 @@ Entries name releases by commit or by order:
 | A disk's socket is named after its VM | An old guest could reconnect to a new job's disk. | [node](node.md) | The parent of 46cbf2c |
 | Leases for a file's cached pages | They missed writes on Linux 6.1 and 6.12, and made small reads 14 times slower. | [one-writer-for-a-file](one-writer-for-a-file.md) | 7247799c |
 | A file without asynchronous direct I/O | Queued AIO took two to three times as long. | [one-writer-for-a-file](one-writer-for-a-file.md) | 2a07ec87 |
-| A file whose every handle is cached | Direct writes from threads took over twice as long. | [one-writer-for-a-file](one-writer-for-a-file.md) | 43c28626 |
+| Uncached handles for a file's direct writer | They were twice as fast from threads, but a store to a mapping could undo a write. | [testing/mounts](testing/mounts.md) | efef9856 |
+| A descriptor of its own for the dropper of pages | A dead file's reader hung all the same on Linux 6.1 and 6.12. | [testing/mounts](testing/mounts.md) | 72867298 |
 | Polling in the relay of a disk's file | It sped up only single small reads, and kept a processor busy. | [disk-at-a-path](disk-at-a-path.md) | 7846da4 |
 | One processor from before the libraries' initialisers | It depends on Go's order of packages, and gained nothing over the simpler way. | [command-start](command-start.md) | c7ac427 |
 
@@ -328,6 +329,7 @@ current figures. [testing/](testing) has the other testers' reports, with the le
 | [testing/core-record-0.5.0](testing/core-record-0.5.0.md), [clients and connectors](testing/clients-and-connectors-0.5.0.md), [operator](testing/operator-0.5.0.md) | 26 new faults in 0.5.0, and what held. |
 | [testing/clients-and-connectors-0.6.0](testing/clients-and-connectors-0.6.0.md) | 14 faults of jobs, files and the libvirt hook, and what held. |
 | [testing/fixes-of-jobs](testing/fixes-of-jobs.md), [gc and tags](testing/fixes-of-gc-and-tags.md), [the log](testing/fixes-of-the-log.md) | 19 faults in and beside those fixes, and what held. |
+| [testing/mounts](testing/mounts.md) | Three wrong answers and a hang in a cached `--file`, and what held. |
 | [testing/fixes-of-files-and-formats](testing/fixes-of-files-and-formats.md) | Seven faults in the fixes of `--file` and of source formats, and what held. |
 | [testing/fixes-of-backups-keys-and-reads](testing/fixes-of-backups-keys-and-reads.md) | Six faults in the fixes of backups, keys, placing and the libvirt hook, and what held. |
 | [testing/fixes-of-warming-and-reports](testing/fixes-of-warming-and-reports.md) | One regression in standalone reads, and what held in early uploads over a slow link. |

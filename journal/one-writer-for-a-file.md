@@ -46,13 +46,14 @@ A writable file that nobody has open loses its pages when it next connects, sinc
 The first version (43c28626) cached every handle. The kernel then takes one write at a time, so QEMU with `cache=none` and threads wrote three times
 slower than under either release. Now a first writer with `O_DIRECT` gets an uncached handle, as in 0.5.0, and so do later writers, because a mapping of an uncached handle
 empties the cache under a cached write (N1506). Linux 6.1 does not write stores back before an uncached request, so there all handles stay cached, and those writes stay serial.
+[A test](testing/mounts.md) later showed that an uncached handle can lose a write (N2872), so every handle is cached again. The column "Every handle cached" below has the present costs.
 
 ## What it costs
 
 `bench/file-cache.sh`, in seconds for 256 MiB or 20,000 requests, three runs in turn. It had four cores of a machine whose load was 50 to 100, so only large differences are sure.
 The mapped reads include Python's start.
 
-| Load | Chosen (efef9856) | 0.6.0 | 0.5.0 | Every handle cached | No asynchronous direct I/O, in an earlier round |
+| Load | Uncached direct writers (efef9856) | 0.6.0 | 0.5.0 | Every handle cached | No asynchronous direct I/O, in an earlier round |
 |---|---|---|---|---|---|
 | `dd bs=4k` | 0.24, 0.25, 0.22 | 2.13, 2.21, 2.86 | 0.22, 0.23, 0.23 | 0.24, 0.20, 0.23 | 0.25, 0.21, 0.23 |
 | Reading a private mapping | 0.37, 0.36, 0.33 | 0.43, 0.48, 0.46 | 0.30, 0.32, 0.30 | 0.32, 0.27, 0.33 | 0.33, 0.35, 0.31 |
@@ -76,7 +77,7 @@ The rule's own costs are these:
 
 Two risks are known from the kernel's source, and have not been seen. If both of a file's processes are killed while the child waits for a read, the child keeps the connection
 open, and the file's users hang until it is aborted in `/sys/fs/fuse/connections`. And the drop after a failed write could meet the writer's next buffered write
-to that page, while a third party reads it, as in N1506.
+to that page, while a third party reads it, as in N1506. [The test](testing/mounts.md) showed the first (N2871), and not the second.
 
 ## Files that an earlier release has mounted
 
