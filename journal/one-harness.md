@@ -111,7 +111,7 @@ free to run on the machine. But the sender was not seen. The preamble's `stop` n
 ## A second pass over the sleeps
 
 A model went through every line with a sleep in the scripts and in `e2e`, `faults`, `files` and `history`, and read the scripts in which one might stand for an event.
-Twenty scripts and one Go test now wait for the event, and 17 pauses whose purpose was not plain state it. Four new events are in the preamble: that a process is at rest after a signal,
+22 scripts and one Go test now wait for the event, and 17 pauses whose purpose was not plain state it. Four new events are in the preamble: that a process is at rest after a signal,
 that it waits in a given function of the kernel, that gc spares an image, and that an origin has recovered from a lost log.
 
 | Case | What it waits for | Wrong on |
@@ -124,6 +124,7 @@ that it waits in a given function of the kernel, that gc spares an image, and th
 | `restores/old-farms-backup-removes-no-image` | The store has the tombstone | 88dce62a |
 | `names/removed-name-stays-removed`, `log/damaged-log-keeps-tags` | The loss is accepted | 88dce62a |
 | `names/tag-counts-only-origins-with-image`, `log/witness-folder-refuses-publish` | `images --check` | 88dce62a |
+| `warming/needs-the-hot-set`, `warming/goes-on-beside-stale-plan` | The image has a hot set | 88dce62a |
 | `monitoring/survives-clock-set-back` | The host is up | 88dce62a |
 | `gc/spares-image-of-cloned-absent-host`, a stated limit | The clone has given the image up | 88dce62a, and today |
 | `gc/twin-host-frees-no-image` | The same | bd3661c |
@@ -133,7 +134,7 @@ that it waits in a given function of the kernel, that gc spares an image, and th
 | `disks/unprinted-resume-waits-for-node` | The command is stuck at its output | b44dbf74 |
 | `disks/interrupted-resume-leaves-disk-kept` | The command has called the node | b7283189, 5 runs of 5 |
 
-Each passes today. `TestForgettingAHostWithVMsNeedsForce` waits until the origins count the host as down, and was not run against an old build.
+Each but the stated limit passes today, at a load average of over 100. All passed with `CONTROL=1` too. `TestForgettingAHostWithVMsNeedsForce` waits until the origins count the host as down, and was not run against an old build.
 
 **One conversion lost its teeth again.** `interrupted-resume` must end a reader while the node still waits for it. My first look for the event started two programs, and on crowded cores
 the script then passed on the build with the bug. It now reads `/proc/net/unix` itself. A wait adds its own delay, which matters wherever a timer of the program's is already running.
@@ -145,8 +146,8 @@ put back no longer exists, so no build was at hand against which to check a chan
 
 What is left is not all timers. These pauses still stand for a farm that has settled, and were not converted:
 
-- Those whose lapse could fail a sound program: `warming/needs-the-hot-set` and `racks-do-not-share-one-copy`, `backup/verify-reads-past-page-cache`, `disks/clean-remount-keeps-disk`,
-  the three `space/reserve-outlasts-*`, and `settle` in `TestRemovedNamesCostAnIdleOriginNothing`. In the first two, a wait for the result would also excuse a `warm` that returns early.
+- Those whose lapse could fail a sound program: `backup/verify-reads-past-page-cache`, `disks/clean-remount-keeps-disk`,
+  the three `space/reserve-outlasts-*`, and `settle` in `TestRemovedNamesCostAnIdleOriginNothing`. Each waits for a daemon's writes to die down, which no command shows.
 - A few dozen whose lapse would only make a case miss its bug, mostly in `log`, `gc`, `upgrades` and the timed scripts of `reads`, with the other uses of `settle` and two of `history`'s staged scenes.
 
 ## The Python scripts

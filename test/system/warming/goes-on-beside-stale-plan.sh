@@ -16,7 +16,7 @@ must("publish", "rc1.raw", "--format", "raw", "--name", "rc1")
 def boot(reads):
     guest = f"import nbd, random, sys; h = nbd.NBD(); h.connect_uri(sys.argv[1]); [h.pread(4096, i << 16) for i in random.Random(1).sample(range(512), 300)[:{reads}]]"
     must("run", "rc1", "--data", "n1", "--", "/usr/bin/python3", "-c", guest, "{uri}")
-boot(100); time.sleep(2)
+boot(100); until(lambda: '"fraction"' in attempt("hosts", "--image", "rc1", "--json").stdout)  # the image has a plan
 must("attach", "rc1", "--vm", "lasting", "--data", "n1")
 host.terminate(); host.wait()
 # Meanwhile another host boots the image, and is retired.
