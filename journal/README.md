@@ -333,7 +333,7 @@ current figures. [testing/](testing) has the other testers' reports, with the le
 | [testing/fixes-of-files-and-formats](testing/fixes-of-files-and-formats.md) | Seven faults in the fixes of `--file` and of source formats, and what held. |
 | [testing/fixes-of-backups-keys-and-reads](testing/fixes-of-backups-keys-and-reads.md) | Six faults in the fixes of backups, keys, placing and the libvirt hook, and what held. |
 | [testing/fixes-of-warming-and-reports](testing/fixes-of-warming-and-reports.md) | One regression in standalone reads, and what held in early uploads over a slow link. |
-| [testing/fixes-of-warming-and-reports](testing/fixes-of-warming-and-reports.md) | One regression in standalone reads, and what held in early uploads over a slow link. |
 | [testing/vhost-user-and-the-api](testing/vhost-user-and-the-api.md) | Two faults in the API and the libvirt hook, and what held on vhost-user-blk. |
 | [testing/finding-the-rooms](testing/finding-the-rooms.md) | Fifteen changes looked up in the guide to the code, seven small bugs of the page and of boxes, and five words with one meaning each. |
 | [testing/second-reading](testing/second-reading.md) | The rewritten manual beside that of 0.6.0, and seven small fixes tried on a real farm. |
+| [testing/record](testing/record.md) | A record of clients under 390 faults, three finds about names and paths, and what held in half-upgraded farms. |
