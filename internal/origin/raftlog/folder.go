@@ -40,7 +40,8 @@ func (f *folder) keep() error {
 	if err != nil {
 		return err
 	}
-	if f.stamp = found; found.Note != f.id {
+	f.stamp = found
+	if found.Note != f.id {
 		f.synced = false
 		if err := found.Renew(stamp.Folder, f.id); err != nil {
 			return err
