@@ -148,6 +148,8 @@ What is left is not all timers. These pauses still stand for a farm that has set
 
 - Those whose lapse could fail a sound program: `backup/verify-reads-past-page-cache`, `disks/clean-remount-keeps-disk`,
   the three `space/reserve-outlasts-*`, and `settle` in `TestRemovedNamesCostAnIdleOriginNothing`. Each waits for a daemon's writes to die down, which no command shows.
+  A second look found an event for the three of `space`, which now also wait until the node's reserve is full. In a trial, the first script's `state.json` was not written again after the publish, and
+  nothing in the second one's disk folder was written after the flush, so a lapse of their pauses should do no harm. Polling for a quiet spell would have weakened the Go test, so it is unchanged.
 - A few dozen whose lapse would only make a case miss its bug, mostly in `log`, `gc`, `upgrades` and the timed scripts of `reads`, with the other uses of `settle` and two of `history`'s staged scenes.
 
 ## The Python scripts

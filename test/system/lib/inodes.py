@@ -4,8 +4,9 @@ def small_host(inodes):  # returns its node
     lone_origin(); image("a", 8)
     sh(f"truncate -s 1G dev; mkfs.ext4 -q -N {inodes} dev; mkdir fs; mount -o loop dev fs; mkdir fs/other")
     return start()
-def use_up_inodes():
-    sh("own fs")
+def reserve(): return sp.getoutput("find fs/n -path '*reserve*' -type f | wc -l")
+def use_up_inodes():  # once the node has filled its reserve
+    sh("own fs"); until(lambda: reserve() == "16")
     try:
         for i in range(9999): open(f"fs/other/{i}", "w").close()
     except OSError: pass
@@ -13,7 +14,6 @@ def attach(vm, *flags): return json.loads(sb("attach", "a", "--vm", vm, *flags, 
 def connect(path): d = object.__new__(Disk); d.connect(path); return d
 def leave_failed_disk(): d = connect(attach("failed")); assert d.write(0, b"1" * 4096) == 0; d.s.close()
 def keep_and_drain(note=""):  # ends the script
-    def reserve(): return sp.getoutput("find fs/n -path '*reserve*' -type f | wc -l")
     time.sleep(2); before = reserve()
     results = [attempt(*a, "--data", "fs/n") for a in (("detach", "failed", "--keep"), ("drain",))]
     text = f"{note}the reserve went from {before} files to {reserve()}, and keep and drain gave {[(r.returncode, r.stderr.strip()[-200:]) for r in results]}"
