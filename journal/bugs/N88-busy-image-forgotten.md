@@ -18,7 +18,7 @@ Every attach moves its name there.
 
 ## Test
 
-`TestTheLedgerKeepsTheImagesUsedLast`.
+`TestAHostKeepsTheImagesUsedLast`.
 
 ## Cost
 

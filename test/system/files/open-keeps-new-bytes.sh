@@ -25,7 +25,7 @@ while time.time() < end and not wrong:
     assert os.pwrite(own, data, 0) == N
     wrong = (got := os.pread(own, N, 0)) != data
 os.kill(child, 9)
-os.wait()
+assert os.wait()[1] in (0, 9), "the second program has failed"
 if wrong:
     print(f"after write {count} had returned, its four pages read as those of writes", [int.from_bytes(got[at:at + 8], "big") for at in range(0, N, 4096)])
 END
