@@ -26,7 +26,14 @@ That is the cost: such a write takes 200 ms to fail.
 | Uncached only for the handles with `O_DIRECT` | Not built. A mapping of one empties the cache under another's write (N1506) |
 | Refuse shared mappings beside an uncached handle | Not built. It fails programs that work today |
 | Patch each write-back with the writes that are under way | Not built. It needs an order between all of a page's requests |
-| Cache every handle | Chosen. It deletes the choice of a handle's caching and the test of the kernel. Direct writes from threads take twice as long, by the design's own table, which I did not measure again |
+| Cache every handle | Chosen. It deletes the choice of a handle's caching and the test of the kernel. Direct writes from threads take two to three times as long |
+
+`bench/file-cache.sh` gave these seconds, in three runs in turn, on four cores of a machine whose load was over 100. Its other loads were level between the first two builds.
+
+| 20,000 direct writes of 4 KiB | Every handle cached | Uncached direct writers | 0.6.0 |
+|---|---|---|---|
+| Through threads | 1.44, 2.30, 2.28 | 0.87, 0.96, 0.71 | 0.87, 0.86, 1.03 |
+| Through AIO | 0.53, 0.77, 0.69 | 0.70, 0.67, 0.56 | 0.61, 0.74, 0.89 |
 
 **N2871.** The dropper cannot be killed while it waits, and its descriptor keeps the connection alive. I gave it a descriptor of its own (72867298), so that the kernel
 would fail the dead server's read. That passed 75 runs here, and hung on both 6.1 and 6.12, presumably because the reader asks again before the dropper gets the page.
@@ -47,6 +54,8 @@ The 75 runs proved little: they killed the whole process group, and on 7.3 that 
 | A write right after a failed one, beside a reader | No stale page in 4,567 turns on 7.3, nor with the dropper held up. Not tried on the older kernels |
 
 A node that cannot see `/sys` lets the socket write beside a dead file, whose open reader then has old bytes. The manual already asked for `/sys`, and now says why.
+
+The emulated tests passed three times out of three on crowded cores, in 207 to 375 s for each kernel.
 
 ## The changed tests
 
