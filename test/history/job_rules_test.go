@@ -46,6 +46,7 @@ func (m *machine) plainJob(vm string, scene func(*guest, *check.Job)) {
 	g, j := m.guestOf(f.newest(), vm, vm), &check.Job{Host: m.Name, VM: vm, Passed: true}
 	run := f.desk.Command(f.t.Context(), "run", g.disk.Image, "--vm", vm, "--data", m.Data, "--", "sh", "-c", jobScript)
 	input, output := must.Get(run.StdinPipe()), must.Get(run.StdoutPipe())
+	defer f.listen(run, j)()
 	must.Pass(f.t, run.Start())
 	must.Get(fmt.Fscan(bufio.NewReader(output), &g.uri))
 	g.readers, g.disk.Attached = 2, check.Span{Start: began, End: f.now()}
@@ -67,8 +68,14 @@ func (m *machine) losePowerUnderPlainJob() {
 	})
 }
 
-// leaveGuestOnDisk has the test's process, which is older than any job, stay on the disk or hang up.
+// leaveGuestOnDisk has the test's process, which is older than any job, stay on the disk or hang up. Once it has, no restart
+// of the node may fail the job. The random run cannot judge that, since a guest does not learn when the node has noted its hang-up.
 func (m *machine) leaveGuestOnDisk() {
+	m.plainJob("restarted", func(g *guest, _ *check.Job) {
+		g.writeHotSectors()
+		m.awaitNoMarker(g.vm)
+		must.Pass(m.farm.t, m.end(rig.Group.Kill, false), m.start(check.Life{}))
+	})
 	for _, stays := range []bool{false, true} {
 		m.plainJob(fmt.Sprint("stays-", stays), func(g *guest, j *check.Job) {
 			client := g.connect(g.uri)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"os/exec"
 	"slices"
 	"syscall"
@@ -14,6 +15,7 @@ import (
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/test/history/check"
+	"swarmboot/test/must"
 )
 
 // jobScript hands its disk to the test, and exits with the code that it reads. Like QEMU, it exits with 0 when it is told to stop.
@@ -76,6 +78,7 @@ func (g *guest) runJob(j *check.Job) bool {
 		fmt.Sprint("--keep-on-failure=", j.KeepOnFailure), fmt.Sprint("--resume=", j.WasKept), "--", "sh", "-c", jobScript)
 	input, inErr := run.StdinPipe()
 	output, outErr := run.StdoutPipe()
+	defer f.listen(run, j)()
 	began := f.now()
 	if errors.Join(inErr, outErr, run.Start()) != nil {
 		return false
@@ -108,6 +111,16 @@ func (g *guest) runJob(j *check.Job) bool {
 		j.Ending.Start = began
 	}
 	return true
+}
+
+// listen has run write its messages to a file, since a pipe would hold Wait up while a killed run's command lives. The job gets them at done.
+func (f *farm) listen(run *exec.Cmd, j *check.Job) (done func()) {
+	file := must.Get(os.CreateTemp(f.t.TempDir(), "said"))
+	run.Stderr = file
+	return func() {
+		j.Said = string(must.Get(os.ReadFile(file.Name())))
+		must.Do(file.Close())
+	}
 }
 
 // visit connects once, if it can: a job's disk may rightly have gone.

@@ -1,10 +1,15 @@
 package check
 
-import "time"
+import (
+	"strings"
+	"time"
+)
 
 const (
 	// reportTimeout is how long run waits at its end for a node that is down.
 	reportTimeout = 15 * time.Second
+	// forAGuest is in the reason of a job that fails for a guest which the node lists.
+	forAGuest = "its command exited while the disk was in use by"
 	// sweepSlack is how late a sound node may be in ending a disk: a second, and the rest for a busy machine.
 	sweepSlack = 10 * time.Second
 )
@@ -23,6 +28,7 @@ type Job struct {
 	PowerLost bool // so it may have been killed at any time
 	Ending    Span // from the first moment at which it may have ended, until run had exited
 	Exit      int
+	Said      string     // by run, on its standard error
 	Sightings []Sighting // in order
 }
 
@@ -52,12 +58,12 @@ func (c *checker) verdict(j *Job) (passed bool) {
 	passed = j.Passed && !j.GuestLeft
 	switch {
 	case j.PowerLost, (j.Exit == exitDone) == passed:
-	case j.Exit == exitRefused && c.nodeEnded(j.Host, Span{j.LastDial, j.Ending.End}):
+	case j.Exit == exitRefused && strings.Contains(j.Said, forAGuest) && c.nodeEnded(j.Host, Span{j.LastDial, j.Ending.End}):
 		return false
 	case j.Exit == exitRetry && j.Ending.took() >= reportTimeout && failed(c.faultsIn(j.Ending), j.Host) > 0:
 		return false
 	default:
-		c.violate(KeptWrites, "%s on %s: run exited with %d at %v; a guest was left: %v", j.VM, j.Host, j.Exit, j.Ending, j.GuestLeft)
+		c.violate(KeptWrites, "%s on %s: run exited with %d at %v; a guest was left: %v; it said %q", j.VM, j.Host, j.Exit, j.Ending, j.GuestLeft, j.Said)
 	}
 	return passed
 }

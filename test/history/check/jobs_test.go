@@ -35,3 +35,20 @@ func TestAJobsDiskMustEndNeitherEarlyNorLate(t *testing.T) {
 		}
 	}
 }
+
+func TestARestartExcusesOnlyAFailureForTheGuestThatItCutOff(t *testing.T) {
+	for name, c := range map[string]struct {
+		job   Job
+		sound bool
+	}{
+		"for its guest":           {Job{Said: forAGuest}, true},
+		"for another reason":      {Job{Said: "nothing has used the disk"}, false},
+		"for a guest that's back": {Job{Said: forAGuest, LastDial: 7}, false},
+	} {
+		c.job.Host, c.job.Passed, c.job.Exit, c.job.Ending = "h", true, 1, Span{10, 10}
+		record := Record{Jobs: []*Job{&c.job}, Faults: []Fault{{Span: Span{4, 6}, Machines: []string{"h"}}}, Lives: []*Life{{Span: Span{0, 5}, Host: "h"}}}
+		if found := Check(&record).Violations; (len(found) == 0) != c.sound {
+			t.Errorf("%s: %v", name, found)
+		}
+	}
+}
