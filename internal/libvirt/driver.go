@@ -30,13 +30,20 @@ type DomainStatus struct {
 	PID int `xml:"pid,attr"`
 	Job struct {
 		Kind        string `xml:"async,attr"`
-		BeganMillis int64  `xml:"asyncStarted,attr"` // 0 under an older libvirt
+		BeganMillis int64  `xml:"asyncStarted,attr"`
 	} `xml:"job"`
 }
 
 // Status reads a domain's status.
 func (d Driver) Status(domain string) (status DomainStatus, _ error) {
-	err := readXML(filepath.Join(d.Run, domain+".xml"), &status)
+	path := filepath.Join(d.Run, domain+".xml")
+	info, err := os.Stat(path)
+	if err != nil {
+		return status, err
+	}
+	// An older libvirt does not say when a job began. It has written the status since, so that time can only refuse too much.
+	status.Job.BeganMillis = info.ModTime().UnixMilli()
+	err = readXML(path, &status)
 	return status, err
 }
 

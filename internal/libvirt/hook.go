@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"time"
 
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
@@ -157,7 +158,7 @@ func (h Hook) stopped(domain Domain) error {
 	}
 	inherited, err := disk.Inherited()
 	if err == nil {
-		err = disk.NoteSave(records.Save{Stamp: ownStamp(domain, inherited), Began: began})
+		err = disk.NoteSave(records.Save{Stamp: ownStamp(domain, inherited), Began: began, Ended: time.Now()})
 	}
 	if err != nil { // release spares a kept disk too
 		return errors.Join(err, h.Commands.Keep())

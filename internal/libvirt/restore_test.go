@@ -81,6 +81,29 @@ func TestOnlyAFileThatWasWrittenDuringTheSaveIsRestored(t *testing.T) {
 	}
 }
 
+// N2925: such a save counted as having begun in 1970, so every earlier snapshot's file had been written during it.
+func TestASaveWhoseStartLibvirtOmitsBeganWithItsStatus(t *testing.T) {
+	d, written := ownDriver(t), time.Unix(1e9, 0)
+	path := filepath.Join(d.Run, "web.xml")
+	for attribute, want := range map[string]time.Time{"": written, "asyncStarted='5000'": time.Unix(5, 0)} {
+		must.Pass(t, os.WriteFile(path, []byte("<domstatus><job async='save' "+attribute+"/></domstatus>"), 0o600), os.Chtimes(path, written, written))
+		if began, saving := must.Get(d.Status("web")).Saving(); !saving || !began.Equal(want) {
+			t.Errorf("with %q, the save began at %v", attribute, began)
+		}
+	}
+}
+
+// N2926: the end was the note's time of change, which chown -R moves past a later copy of a snapshot's file.
+func TestASavesEndStaysWhenItsNoteIsTouched(t *testing.T) {
+	dir, ended := t.TempDir(), time.Unix(1e9, 7)
+	guest := records.VMsIn(vfs.OS, dir).SavedGuest("vm")
+	must.Pass(t, os.Mkdir(filepath.Join(dir, "vm"), 0o700), guest.NoteSave(records.Save{Stamp: "last", Began: time.Unix(5, 0), Ended: ended}))
+	must.Pass(t, os.Lchown(filepath.Join(dir, "vm", "saved"), os.Getuid(), os.Getgid()))
+	if last, _, err := guest.Saved(); err != nil || last.Stamp != "last" || !last.Ended.Equal(ended) {
+		t.Errorf("the save is %+v, %v", last, err)
+	}
+}
+
 func TestASaveThatAnEarlierReleaseNotedNeedsAnOperatorsWord(t *testing.T) {
 	d, dir := ownDriver(t), t.TempDir()
 	must.Pass(t, os.Mkdir(filepath.Join(dir, "vm"), 0o700), os.WriteFile(filepath.Join(dir, "vm", "saved"), nil, 0o600))

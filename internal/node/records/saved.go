@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -23,7 +25,7 @@ type SavedGuest struct {
 type Save struct {
 	Stamp string // which the save's file holds too; see package libvirt
 	Began time.Time
-	Ended time.Time // when it was noted; NoteSave ignores this
+	Ended time.Time
 }
 
 // SavedGuest touches no file.
@@ -34,15 +36,15 @@ func (s *VMs) SavedGuest(name string) SavedGuest {
 
 // Saved reports whether the guest is saved, and by which save.
 func (g SavedGuest) Saved() (_ Save, saved bool, _ error) {
-	stamp, began, saved, err := readNote(g.saved)
-	if saved && stamp == "" { // 0.6.0 noted only the time, so no file has this stamp until an operator vouches for one
-		stamp = fmt.Sprint(began.UnixMilli())
+	text, began, saved, err := readNote(g.saved)
+	if !saved {
+		return Save{}, false, err
+	} else if text == "" { // 0.6.0 noted only the time, so no file has this stamp until an operator vouches for one
+		return Save{fmt.Sprint(began.UnixMilli()), began, began}, true, nil
 	}
-	var stat unix.Stat_t
-	if saved {
-		err = unix.Lstat(g.saved, &stat)
-	}
-	return Save{stamp, began, time.Unix(stat.Ctim.Unix())}, saved, err
+	end, stamp, _ := strings.Cut(text, " ")
+	nanoseconds, err := strconv.ParseInt(end, 10, 64)
+	return Save{stamp, began, time.Unix(0, nanoseconds)}, true, err
 }
 
 // Inherited returns the stamp that the domain already had when it last started, or "".
@@ -68,7 +70,9 @@ func (g SavedGuest) Restoring() (bool, error) {
 }
 
 // NoteSave is durable.
-func (g SavedGuest) NoteSave(save Save) error { return g.note(g.saved, save.Stamp, save.Began) }
+func (g SavedGuest) NoteSave(save Save) error {
+	return g.note(g.saved, fmt.Sprint(save.Ended.UnixNano(), " ", save.Stamp), save.Began)
+}
 
 // BeginRestore holds until EndRestore or Forget.
 func (g SavedGuest) BeginRestore() error { return g.note(g.restoring, "yes", time.Now()) }
