@@ -94,9 +94,9 @@ func (j *Job) judge(ctx context.Context, descendants func() []process.ID) Verdic
 	}
 }
 
-// isUsedSince leaves out what an earlier tenant did. After a restart of the node, that tenant's writes can no longer be told apart.
+// isUsedSince leaves out what an earlier tenant did. Where the node cannot tell, the disk counts as unused.
 func isUsedSince(given nodeapi.Disk, now *nodeapi.Disk) bool {
-	return now.Written && (!given.Written || now.Revision != given.Revision) || now.Activity.Reads > 0 && now.Activity.Reads != given.Activity.Reads
+	return now.Written && !given.Written || now.Rewritten || now.Activity.Reads > 0 && now.Activity.Reads != given.Activity.Reads
 }
 
 // verdict goes by who has the disk open. Where that leaves a doubt, the job fails.

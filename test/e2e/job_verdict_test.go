@@ -112,6 +112,29 @@ func TestAResumedJobWhoseGuestHasYetToStartHasNotPassed(t *testing.T) {
 	}
 }
 
+// N2921: a restart of the node changed the disk's revision, which passed for a write of the job's.
+func TestOnlyAResumedJobsOwnWritesCountOverARestart(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t, 1).up()
+	o.publish("rc", "gen:16MiB")
+	tool(t, "qemu-io", "--version")
+	const write = `qemu-io -f raw -c 'write 0 4k' "$0" >&2; `
+	o.runJob("--vm vm --keep-on-failure", "sh", "-c", write+"false", "{uri}")
+	for _, first := range []string{"", write, ""} {
+		job := o.command(t.Context(), "run rc --vm vm --resume -- sh -c")
+		var log strings.Builder
+		job.Args, job.Stderr = append(job.Args, first+"sleep 600 & echo; read -r _", "{uri}"), &log
+		input, output := must.Get(job.StdinPipe()), must.Get(job.StdoutPipe())
+		must.Pass(t, job.Start())
+		must.Get(output.Read(make([]byte, 1)))
+		must.Pass(t, o.Hosts.Stop(), o.Up(t.Context()))
+		must.Get(fmt.Fprintln(input))
+		if err := job.Wait(); (err == nil) != (first == write) || err != nil && !strings.Contains(log.String(), "nothing has used the disk") {
+			t.Errorf("after %q, the job ended with %v: %s", first, err, &log)
+		}
+	}
+}
+
 // The test stands for libvirt, whose guests are not the job's descendants.
 func TestAJobThatLeavesADaemonsGuestRunningHasNotPassed(t *testing.T) {
 	t.Parallel()

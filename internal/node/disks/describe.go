@@ -83,7 +83,7 @@ func (t *Table) describe(v *vm) nodeapi.Disk {
 	for _, d := range r.Disks {
 		disk.Disks = append(disk.Disks, nodeapi.NamedDisk{Name: d.Name, Image: d.Image, Tag: d.Tag, Unsure: d.Unsure, Digest: d.Digest, Size: d.Size})
 	}
-	disk.Trouble = v.trouble(disk.Activity)
+	disk.Trouble, disk.Rewritten = v.trouble(disk.Activity), v.rewritten()
 	if r.Job != nil {
 		disk.Job, disk.Doomed, disk.Guests = r.Job.Process.PID, v.doomed.of(r.Job), v.clients.Guests()
 	}
@@ -99,6 +99,9 @@ func (t *Table) describe(v *vm) nodeapi.Disk {
 	}
 	return t.withSockets(disk, r)
 }
+
+// rewritten reports whether an inherited disk has been written in its present tenancy.
+func (v *vm) rewritten() bool { return v.record.ID != "" && v.ledger.Written().ID == v.record.ID }
 
 // withSockets adds where each of a VM's disks is served.
 func (t *Table) withSockets(disk nodeapi.Disk, r records.VM) nodeapi.Disk {

@@ -30,7 +30,7 @@ func (t *Table) facts(v *vm) *life.Disk {
 	return &life.Disk{
 		State: v.record.State, VM: v.record.Name, User: v.record.User, Refused: v.usable(), Unread: v.unread,
 		Written: v.refused == nil && (writing || v.disk.Written()), InUse: len(v.clients.List()) > 0,
-		InDoubt: v.clients.InDoubt(), Unclaimed: v.unclaimed(), WrittenInTenancy: v.ledger.Written().ID == v.record.ID,
+		InDoubt: v.clients.InDoubt(), Unclaimed: v.unclaimed(), WrittenInTenancy: v.rewritten(),
 	}
 }
 

@@ -177,6 +177,8 @@ type Disk struct {
 	TTLSeconds   float64          `json:"ttl_seconds,omitempty"`
 	DefaultTTL   bool             `json:"ttl_is_default,omitempty"` // it then spares an attached disk that a guest has used
 	Expires      time.Time        `json:"expires,omitzero"`         // unless it is used before then
+	// Rewritten says that a disk which has been resumed has been written under this ID. A crash of the node may undo that.
+	Rewritten bool `json:"rewritten,omitempty"`
 	// Guests has the PIDs of the Processes that have a job's disk open and may write to it, whoever started them.
 	Guests []int `json:"guests,omitempty"`
 	// Doomed is the PID of a guest of the job that its own container kills as soon as it has started. It stays when that has gone.
