@@ -28,7 +28,8 @@ type connection struct {
 	opens   atomic.Int64
 	changed chan struct{} // asks maintain to look again
 
-	connected sync.Mutex // held by maintain from when it has a client until that has hung up
+	connected sync.Mutex  // held by maintain from when it has a client until that has hung up
+	last      *nbd.Client // keeps the garbage collector from closing it; see leave
 
 	mu     sync.Mutex
 	client *nbd.Client   // nil unless connected
@@ -83,7 +84,7 @@ func (c *connection) maintain(ctx context.Context, takenOver bool, check, prepar
 			check()
 		}
 		if ctx.Err() != nil {
-			client.Close()
+			c.leave(client)
 			return
 		}
 		if takenOver && client.Broken() { // the check may have met a later run of the node, which had no disk to judge by
@@ -107,8 +108,22 @@ func (c *connection) maintain(ctx context.Context, takenOver bool, check, prepar
 		c.set(nil)
 		c.setPipeline(nil)
 		c.cutOff.Store(client.Broken())
-		client.Close()
+		if ctx.Err() != nil {
+			c.leave(client)
+		} else {
+			client.Close()
+		}
 		c.connected.Unlock()
+	}
+}
+
+// leave is for a server that is ending. A hang-up would tell the node that the file has been closed, so an open file's client ends
+// only with the process.
+func (c *connection) leave(client *nbd.Client) {
+	if c.isOpen() {
+		c.last = client
+	} else {
+		client.Close()
 	}
 }
 

@@ -35,8 +35,8 @@
 //     take writes side by side, but the write-back of a store could undo one.
 //   - A write is answered only after the node has answered it, and a sync only after the node's flush. Only a store to a mapping
 //     can be in the cache and not on the disk, and the kernel writes it back before it releases the handle.
-//   - A server hangs up before it ends, unless its file is still open. A successor connects at once if it is. The node can so tell
-//     that a file has failed its guest, and a commit then refuses the disk.
+//   - A server hangs up, with NBD's goodbye, if and only if its file is closed. A successor connects at once if it is open. The node can so
+//     tell at any later time that a file has failed its guest, and a commit then refuses the disk.
 //   - One process at a time writes through a file.
 //   - A killed program's requests fail at once, and no request overtakes its last write.
 package diskfile

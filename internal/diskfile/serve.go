@@ -20,6 +20,8 @@ const (
 	watchEvery = 200 * time.Millisecond
 )
 
+var errAborted = errors.New("it was cut off from its server while it was open, as by umount --force")
+
 // File asks for one disk as a file.
 type File struct {
 	Path, Socket string
@@ -125,7 +127,13 @@ func Serve(ctx context.Context, files []File, node Node, holder func() *exec.Cmd
 			return err
 		}
 		relays, connections = append(relays, r), append(connections, r.node)
-		running.Go(func() { r.run(); r.node.hangUp() })
+		running.Go(func() {
+			r.run()
+			if socket, _ := mountedAt(m.Path); socket == m.Socket && !m.ReadOnly && r.node.isOpen() { // an unmount would have removed it first
+				node.NoteRefusal(ctx, errAborted)
+			}
+			r.node.hangUp()
+		})
 	}
 	go func() { running.Wait(); cancel() }()
 	go replaceHolder(ctx, all, holder)

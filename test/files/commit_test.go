@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"swarmboot/internal/lab/rig"
+	"swarmboot/internal/lab/rigtest"
 	"swarmboot/test/must"
 )
 
@@ -26,13 +27,7 @@ func TestCommitRefusesADiskWhoseFileEndedUnderItsWriter(t *testing.T) {
 			h := newHost(t)
 			guest := h.writingGuest()
 			must.Pass(t, unix.Kill(-must.Get(unix.Getpgid(h.server().PID)), signal))
-			h.until("the file's processes have ended", func() bool { return len(h.processes("hold-files"))+len(h.processes("serve-files")) == 0 })
-			h.awaitUnused()
-			if _, err := guest.WriteAt(filled(2, page), page); err == nil {
-				t.Fatal("the file still takes writes")
-			}
-			must.Pass(t, guest.Close())
-			h.fails("commit vm --name next", 1, "lost its server")
+			h.expectRefusalAfter(guest, "lost its server")
 
 			h.attach("--file disk --resume")
 			h.writeFile(filled(3, page))
@@ -62,4 +57,90 @@ func TestHereCommitRefusesADiskWhoseJobLostItsFile(t *testing.T) {
 		t.Fatalf("the job ended with %v: %s", job.ProcessState, said)
 	}
 	h.fails("commit vm --name next", 1, "was unmounted")
+}
+
+// N2920: the node looked for the file only when it noticed the server's end, and took a file that had gone by then for a closed one.
+func TestCommitAsksHowAFileEndedWhileTheNodeWasPaused(t *testing.T) {
+	for name, wake := range map[string]func(*host){
+		"resumed": func(h *host) { must.Pass(h.t, h.Hosts.Resume()) },
+		"killed":  func(h *host) { h.restart(rig.Group.Kill, func() {}) },
+	} {
+		t.Run("under its writer, and the node "+name, func(t *testing.T) {
+			h := newHost(t)
+			guest := h.writingGuest()
+			must.Pass(t, h.Hosts.Pause())
+			h.killBoth()
+			h.awaitNoProcesses()
+			must.Pass(t, guest.Close(), unix.Unmount(h.path, unix.MNT_DETACH))
+			wake(h)
+			h.awaitUnused()
+			h.fails("commit vm --name next", 1, "--allow-incomplete")
+		})
+	}
+	t.Run("after its writer", func(t *testing.T) {
+		h := newHost(t)
+		guest := h.writingGuest()
+		must.Pass(t, h.Hosts.Pause(), guest.Close(), unix.Unmount(h.path, unix.MNT_DETACH))
+		h.awaitNoProcesses()
+		must.Pass(t, h.Hosts.Resume())
+		h.run("commit vm --name next")
+	})
+}
+
+// N2922: the server took the end of its FUSE connection for an unmount, and told the node that the file had been closed.
+func TestCommitRefusesADiskWhoseFileWasForcedFromItsWriter(t *testing.T) {
+	h := newHost(t)
+	guest := h.writingGuest()
+	_ = unix.Unmount(h.path, unix.MNT_FORCE) // it aborts the connection, and then finds the mount busy
+	h.expectRefusalAfter(guest, "umount --force")
+}
+
+// N2923: a server that ended with its job hung up first, as it does for a closed file.
+func TestCommitRefusesADiskWhoseFileEndedWithAKilledJob(t *testing.T) {
+	h := newHost(t)
+	job := h.command("run rc --vm vm --file disk --keep-on-failure -- sh -c", "echo; exec cat")
+	input, output := must.Get(job.StdinPipe()), must.Get(job.StdoutPipe())
+	defer input.Close()
+	must.Pass(t, job.Start())
+	must.Get(output.Read(make([]byte, 1)))
+	guest := h.open(os.O_RDWR | unix.O_DIRECT)
+	must.Get(guest.WriteAt(filled(1, page), 0))
+	must.Pass(t, job.Process.Kill())
+	_ = job.Wait()
+	h.expectRefusalAfter(guest, "lost its server")
+}
+
+// N2924: the node knew only of the files that this release had mounted.
+func TestCommitRefusesADiskWhoseFileOfTheLastReleaseDied(t *testing.T) {
+	for _, dies := range []bool{true, false} {
+		h := hostOf(t, rigtest.Release(t, "7247799c"))
+		h.attach("--file disk")
+		h.restart(rig.Group.Stop, func() { h.Hosts[0].Bin = rigtest.Binary(t) })
+		guest := h.open(os.O_RDWR | unix.O_DIRECT)
+		must.Get(guest.WriteAt(filled(1, page), 0))
+		if dies {
+			h.killBoth()
+			h.expectRefusalAfter(guest, "lost its server")
+		} else {
+			must.Pass(t, guest.Close())
+			h.run("commit vm --name next")
+		}
+	}
+}
+
+func (h *host) awaitNoProcesses() {
+	h.t.Helper()
+	h.until("the file's processes have ended", func() bool { return len(h.processes("hold-files"))+len(h.processes("serve-files")) == 0 })
+}
+
+// expectRefusalAfter is for a guest whose file is ending.
+func (h *host) expectRefusalAfter(guest *os.File, cause string) {
+	h.t.Helper()
+	h.awaitNoProcesses()
+	h.awaitUnused()
+	if _, err := guest.WriteAt(filled(2, page), page); err == nil {
+		h.t.Fatal("the file still takes writes")
+	}
+	_ = guest.Close() // it may fail as the write has
+	h.fails("commit vm --name next", 1, cause)
 }

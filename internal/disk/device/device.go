@@ -49,6 +49,8 @@ type Pass interface {
 	Follow(presence func() Presence)
 	// Drop comes before Leave if the device has ended a served connection, whose client may still count on the disk.
 	Drop()
+	// Vanish comes before Leave if a served connection has ended without the client's goodbye.
+	Vanish()
 	// Leave is called once no request is in progress. served says whether the handshake was completed.
 	Leave(served bool)
 }
@@ -60,6 +62,7 @@ func (freePass) Claim() error           { return nil }
 func (freePass) MayWrite() error        { return nil }
 func (freePass) Follow(func() Presence) {}
 func (freePass) Drop()                  {}
+func (freePass) Vanish()                {}
 func (freePass) Leave(bool)             {}
 
 // Waits follows reads while they wait, so that one is known of which is never answered. It is called concurrently.

@@ -104,6 +104,9 @@ func (s *Server) serve(peer net.Conn) {
 		}
 	}
 	if c != nil {
+		if err != nil {
+			session.pass.Vanish()
+		}
 		session.pass.Leave(true)
 	}
 	s.device.clients.Add(-1) // first: a client that said goodbye and sees the end is not counted

@@ -112,7 +112,11 @@ func (p *Pipeline) Receive(answer func(cookie uint64, payload []byte, code Errno
 	return nil
 }
 
-// Close shuts the socket down first, which wakes a thread that polls it.
+// Close says goodbye if no request is in progress. It shuts the socket down first, which wakes a thread that polls it.
 func (p *Pipeline) Close() error {
+	if len(p.pending) == 0 {
+		p.unsent = request{command: cmdDisconnect}.append(p.unsent)
+		_ = p.Send() // the server may have gone
+	}
 	return errors.Join(unix.Shutdown(p.fd, unix.SHUT_RDWR), unix.Close(p.fd))
 }

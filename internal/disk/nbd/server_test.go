@@ -29,6 +29,7 @@ func (readersPass) ReadOnly() bool                { return true }
 func (readersPass) MayWrite() error               { return nil }
 func (readersPass) Claim() error                  { return errors.New("taken") }
 func (readersPass) Follow(func() device.Presence) {}
+func (readersPass) Vanish()                       {}
 func (readersPass) Drop()                         {}
 func (p readersPass) Leave(served bool)           { p <- served }
 

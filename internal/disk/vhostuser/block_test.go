@@ -162,6 +162,7 @@ func (barredPass) ReadOnly() bool                { return false }
 func (barredPass) MayWrite() error               { return nil }
 func (barredPass) Claim() error                  { return errors.New("taken") }
 func (barredPass) Follow(func() device.Presence) {}
+func (barredPass) Vanish()                       {}
 func (barredPass) Drop()                         {}
 func (barredPass) Leave(bool)                    {}
 

@@ -107,6 +107,9 @@ func (p *Pass) Drop() {
 	p.client.cutFrom |= p.disk
 }
 
+// Vanish does nothing, since a client leaves in the same way with and without a goodbye.
+func (p *Pass) Vanish() {}
+
 // Leave ends the connection. One that was never served is only an attempt, after which the process may try again.
 func (p *Pass) Leave(served bool) {
 	p.set.mu.Lock()

@@ -8,11 +8,14 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"swarmboot/internal/node/clients"
 	"swarmboot/internal/node/mounts"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/node/slots"
+	"swarmboot/internal/platform/process"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs"
 )
@@ -79,6 +82,15 @@ func (t *Table) awaitNoOtherFile(ctx context.Context, m mounts.Mount) error {
 			return fmt.Errorf("its earlier file %q is still mounted or open: unmount that, and end the programs that use it", found[0].Path)
 		}
 	}
+}
+
+// holderOf reports whether a process serves a writable file of a disk, and returns what names that file for all its servers.
+func (t *Table) holderOf(v *vm, slot int, server process.ID) (process.ID, bool) {
+	if found := t.mounts.Of(t.socket(v.record, slot)); len(found) > 0 {
+		return found[0].Holder, found[0].IsServedBy(server.PID)
+	}
+	session, err := unix.Getsid(server.PID) // 0.6.0 told the node of no file
+	return process.ID{PID: session}, err == nil && v.writable() && server.Name() == clients.FileServer
 }
 
 // leaveToFile keeps a new connection from writing to a disk that another process serves as a file.

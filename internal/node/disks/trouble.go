@@ -11,7 +11,6 @@ import (
 
 	"swarmboot/internal/disk/device"
 	"swarmboot/internal/node/ledger"
-	"swarmboot/internal/node/mounts"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/process"
@@ -125,7 +124,7 @@ func (t *Table) noteRestart(v *vm) {
 // notingPass tells a disk's ledger of a connection's handshake, its first write and its end, and the watermark of its end.
 type notingPass struct {
 	device.Pass
-	arrived, writes, leaves, left func()
+	arrived, writes, vanishes, left func()
 }
 
 func (t *Table) noting(pass device.Pass, v *vm, c *continuity, slot int, peer net.Conn, guest process.ID, away time.Duration) device.Pass {
@@ -140,12 +139,11 @@ func (t *Table) noting(pass device.Pass, v *vm, c *continuity, slot int, peer ne
 		linked := v.record.Fence != process.Moment{}
 		return disk.IsAwaitedBy(arguments, wait) || linked && disk.IsAwaitedThroughLinksBy(arguments, peer.LocalAddr().String(), wait)
 	}
-	socket := t.socket(v.record, slot)
-	served := slices.DeleteFunc(t.mounts.Of(socket), func(m mounts.Mount) bool { return !m.IsServedBy(guest.PID) })
+	holder, servesFile := t.holderOf(v, slot, guest)
 	return notingPass{pass, func() {
 		v.ledger.Arrived(guest, waited)
-		for _, m := range served {
-			v.ledger.NoteServed(m.Holder, true)
+		if servesFile {
+			v.ledger.NoteServed(holder, true)
 		}
 		t.secure(v.ledger)
 	}, sync.OnceFunc(func() {
@@ -154,18 +152,18 @@ func (t *Table) noting(pass device.Pass, v *vm, c *continuity, slot int, peer ne
 			t.secure(v.ledger)
 		}
 	}), func() {
-		// A server hangs up once its file is closed. So if it has died instead, and the kernel still has the file, that was open.
-		for _, m := range served {
-			if (!guest.Alive() || guest.Dying()) && slices.Contains(t.mounts.Of(socket), m) {
-				v.ledger.NoteServed(m.Holder, false)
-				t.secure(v.ledger)
-			}
+		// A server hangs up only on a closed file. It shows that it has by its goodbye, or by living on. Without either, the file was open.
+		if servesFile && (guest.Dying() || !guest.Alive()) { // in this order, since it may end between the two
+			v.ledger.NoteServed(holder, false)
+			t.secure(v.ledger)
 		}
 	}, func() { t.noteGuests(v, c) }}
 }
 
+// Vanish comes while the connection still keeps out a commit, and a file's next server.
+func (p notingPass) Vanish() { p.vanishes() }
+
 func (p notingPass) Leave(served bool) {
-	p.leaves() // while the connection still keeps out a commit, and a file's next server
 	p.Pass.Leave(served)
 	p.left()
 }
