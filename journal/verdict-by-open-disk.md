@@ -77,4 +77,4 @@ checkout of 7247799c, failed all three scenes there:
 - `the command published a disk that had failed its guest`, for the overfilled disk and for the one that was put back.
 
 The random run's guests live in the test's process, which outlives their jobs. So the check allows exit 1 for a passed command only if the node ended
-after that guest's last connection began, and 75 only after 15 s with a fault on that host.
+after that guest's last connection began and `run` names a guest as its reason, and 75 only after 15 s with a fault on that host.

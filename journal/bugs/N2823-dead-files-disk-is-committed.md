@@ -33,5 +33,5 @@ Two changes to the server keep sound disks from being marked. It hangs up before
 
 ## Cost
 
-A disk needs `--allow-incomplete` if its guest was ended together with the file's processes, or if the file was open only for reading. The node misses the death if it notices the closed connection only once the file has been
-both unmounted and closed, as it can while it is paused.
+A disk needs `--allow-incomplete` if its guest was ended together with the file's processes, or if the file was open only for reading. This first fix missed the death if the node noticed it only once the file had been
+both unmounted and closed. [A second reading](../testing/gaps.md) replaced the look at the mount with the server's goodbye (N2920).
