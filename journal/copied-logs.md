@@ -34,7 +34,8 @@ A revoked origin's key can still join the log's own traffic, and so read the cat
 
 **A minority cannot vouch ([N2730](bugs/N2730-absent-member-vouches-for-backup.md)).** In 0.6.0 any member with an unmarked log ended the mark, if it had all that the backup had. A witness that was
 off for the last changes did so too, when both origins were restored beside it. Now the mark stays, and spreads, if the voters that are on a backup or an
-empty disk are a majority. This was found by reading, while the mark's rules were being extended.
+empty disk are a majority. This was found by reading, while the mark's rules were being extended. A majority that is on empty disks alone makes a mark of its own
+([N2802](bugs/N2802-emptied-majority-takes-stale-log.md)).
 
 ## What it deleted
 

@@ -21,7 +21,7 @@ type forgetCommand struct {
 	// journal/council.md.
 	Force       bool       `env:"-" config:"table" help:"Forget a host although it has VMs, whose images gc may then free. Or forget a member although the rest are no majority: your word that all who do not answer are off. If they may have changes that the rest lack, the farm then waits for --lost-history."`
 	MissingFor  config.Age `env:"-" config:"table" placeholder:"DURATION" help:"Forget every host that has been missing for this long, such as 30d. Those that had VMs need --force."`
-	LostHistory bool       `env:"-" help:"Accept that the farm has lost changes, as after every member was restored from a backup or members were forgotten by force, so that it gives names and tags and takes changes again. After a restore from a backup or any other copy of a store, it needs the farm's own key."`
+	LostHistory bool       `env:"-" help:"Accept that the farm has lost changes, as after every member was restored from a backup, most members lost their stores, or members were forgotten by force, so that it gives names and tags and takes changes again. After lost stores, or a restore from a backup or any other copy of a store, it needs the farm's own key."`
 	Farm        farmFlags  `embed:""`
 }
 
@@ -71,16 +71,17 @@ func (c *forgetCommand) acceptLoss(e *env, client *originclient.Client) error {
 	var accepted struct {
 		Backup time.Time `json:"backup_taken,omitzero"`
 	}
-	accepted.Backup, err = client.Restored(e.ctx)
+	taken, emptied, err := client.Restored(e.ctx)
 	if err != nil {
 		return err
-	} else if !accepted.Backup.IsZero() && ring.Info().Role != "" { // a narrower key, which the origins would ask to try again
+	} else if !taken.IsZero() && ring.Info().Role != "" { // a narrower key, which the origins would ask to try again
 		return catalog.ErrNeedsFarmKey
 	} else if err := client.Pardon(e.ctx); err != nil {
 		return err
 	}
 	forgotten := "revoked keys"
-	if !accepted.Backup.IsZero() {
+	if !taken.IsZero() && !emptied {
+		accepted.Backup = taken
 		forgotten = "the keys that were revoked after its backup of " + accepted.Backup.Format(time.RFC3339)
 	}
 	return e.printChange(accepted, func(w io.Writer) {

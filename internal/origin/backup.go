@@ -17,7 +17,10 @@ func (o *Origin) giveMoment(r *http.Request, _ struct{}) (catalog.Receipt, error
 }
 
 // checkRestored fails while the farm has only a backup's log. That holds for a whole farm only once this member has woken.
-func (o *Origin) checkRestored() error { return catalog.CheckRestored(o.farm.Restored()) }
+func (o *Origin) checkRestored() error {
+	backup := o.farm.Restored()
+	return catalog.CheckRestored(backup.Taken, backup.Emptied)
+}
 
 func (o *Origin) restoreProblem() error {
 	if !o.farm.Status().Awake {

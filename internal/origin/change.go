@@ -24,9 +24,9 @@ func (o *Origin) identify(_ *http.Request, purpose originapi.Purpose) (originapi
 	if purpose.Freeing {
 		o.farm.freeingUntil.Store(new(time.Now().Add(freeingTime)))
 	}
-	status := o.farm.Status()
+	status, backup := o.farm.Status(), o.farm.Restored()
 	return originapi.Identity{Run: o.farm.run, Self: status.Self, Waking: !status.Awake, Farm: o.catalog.Farm(), Witness: o.witness,
-		Origins: o.catalog.Summary().Origins, ShutOut: o.revokedMemberKeys(), Restored: o.farm.Restored()}, nil
+		Origins: o.catalog.Summary().Origins, ShutOut: o.revokedMemberKeys(), Restored: backup.Taken, Emptied: backup.Emptied}, nil
 }
 
 // meet fails unless the farm can make a change now.

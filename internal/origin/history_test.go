@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -117,6 +118,21 @@ func TestOneMemberIsEnoughToKeepAChangeThroughAPowerCut(t *testing.T) {
 					if image, err := h.ResolveStale(t.Context(), catalog.Ref{Name: "latest"}); err == nil && image.Name != "good" {
 						t.Fatalf("with %d members started, the tag gave %s", i+1, image.Name)
 					}
+				}
+				if c.empty && c.witnesses > 0 { // N2802: the farm cannot know that the member which is left was up to date.
+					eventually(t, "every member refuses", func() bool {
+						return !slices.ContainsFunc(r.members(), func(s *site) bool { return !s.votes() || s.checkRestored() == nil })
+					})
+					_, err := r.gives("latest")
+					if wantRetry(t, err); !strings.Contains(err.Error(), "empty or damaged stores") || strings.Contains(err.Error(), "backup") {
+						t.Errorf("the refusal is %q", err)
+					}
+					if r.client(keys.Publisher).Pardon(t.Context()) == nil {
+						t.Error("a key that may have been revoked has accepted the loss")
+					}
+					operator := must.Get(originclient.NewClient(addresses(r.origins), r.ring, keys.Publisher))
+					defer operator.Close()
+					must.Pass(t, operator.Pardon(t.Context()))
 				}
 				r.settle()
 				r.wantTag("latest", "good")

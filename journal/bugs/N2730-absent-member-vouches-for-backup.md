@@ -23,8 +23,8 @@ Two of three members that lose their stores at once need `forget --lost-history`
 
 ## What stays
 
-Two emptied members beside one that was away have no mark between them, and neither has a backup from before a loss that has since been accepted. Promise 7
-covers only one member at a time there.
+A backup from before a loss that has since been accepted has no mark, and promise 7 covers only one member at a time there. Two emptied members had none
+either, until [N2802](N2802-emptied-majority-takes-stale-log.md).
 
 ## Test
 

@@ -8,7 +8,7 @@ The tester was a model that had not written [copied logs](../copied-logs.md) or 
 |---|---|---|
 | [N2800](../bugs/N2800-copy-written-back-after-revocation.md) | A copy that was written back in place undid a revocation, unnoticed | Fixed |
 | N2801 | A pair's store that was stopped and copied to another machine needed `replace` | Fixed: [a holder that stops resigns](../seats-have-holders.md#a-holder-that-stops-resigns) |
-| [N2802](../bugs/N2802-emptied-majority-takes-stale-log.md) | Two emptied members took the log of one that had been away, and confirmed its old tag | A stated limit. The fix contradicts an earlier test |
+| [N2802](../bugs/N2802-emptied-majority-takes-stale-log.md) | Two emptied members took the log of one that had been away, and confirmed its old tag | Left as a stated limit, since the fix contradicted an earlier test. [Fixed later](emptied-majority.md) |
 | N2803 | A lookup that ran out of time beside a silent origin dropped the other origin's reason. `TestOnlyOneSideOfAPartitionBindsAName` failed by that in two of nine runs under load | Fixed |
 | N2804 | A lone origin that has only had `publish --store` gives no receipts in the first 1.5 s of a run. If no run was longer, and it goes back to a snapshot, a name that a host has heard can get other bytes | A stated limit, and as in 0.6.0. A `cp` is noticed, and so is a snapshot once a run has lasted 2 s |
 

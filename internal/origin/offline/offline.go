@@ -104,8 +104,8 @@ func (f Folder) readToBind() (saved, error) {
 	}
 	s.settle()
 	if s.hasLog {
-		taken, err := raftlog.RestoredIn(f.FS, f.Dir, catalog.New(time.Now))
-		if err := cmp.Or(err, catalog.CheckRestored(taken)); err != nil {
+		backup, err := raftlog.RestoredIn(f.FS, f.Dir, catalog.New(time.Now))
+		if err := cmp.Or(err, catalog.CheckRestored(backup.Taken, backup.Emptied)); err != nil {
 			return s, err
 		}
 	}

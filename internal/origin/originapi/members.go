@@ -31,6 +31,8 @@ type Identity struct {
 	ShutOut []keys.Revocation `json:"shut_out,omitempty"`
 	// Restored is the time of the backup that its log is from, until another member or the operator vouches for that.
 	Restored time.Time `json:"restored,omitzero"`
+	// Emptied says that there was no backup, and that Restored is when a majority of the members were seen to have lost their logs.
+	Emptied bool `json:"emptied,omitempty"`
 }
 
 // An Occasion says why a command meets the farm.

@@ -42,13 +42,15 @@ func (c *Client) Pardon(ctx context.Context) error {
 	return err
 }
 
-// Restored returns the time of the backup whose restore awaits a Pardon, or zero.
-func (c *Client) Restored(ctx context.Context) (taken time.Time, _ error) {
+// Restored returns the time of the backup whose restore awaits a Pardon, or zero. See originapi.Identity for emptied.
+func (c *Client) Restored(ctx context.Context) (taken time.Time, emptied bool, _ error) {
 	q, err := c.convene(ctx, 1, originapi.Purpose{})
 	for _, who := range q.who {
-		taken = cmp.Or(taken, who.Restored)
+		if !who.Restored.IsZero() {
+			return who.Restored, who.Emptied, err
+		}
 	}
-	return taken, err
+	return time.Time{}, false, err
 }
 
 // Replace gives each of the client's members the operator's word that the machine which had its address is off.

@@ -49,12 +49,12 @@ func readJudging(disk vfs.FS, dir string, machine Machine) (member.Log, error) {
 	return log, markAsBackup(&log, machine, saved.copied)
 }
 
-// Restored returns the time of the backup that is all that the farm has, or zero. It may be set for a while in a sound farm,
+// Restored returns the backup that is all that the farm has, or zero. It may be set for a while in a sound farm,
 // until this member has heard the others.
-func (c *Log) Restored() time.Time {
+func (c *Log) Restored() Backup {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.member.Backup().Taken
+	return c.member.Backup()
 }
 
 // WhileOriginal returns a context that is done if the log is a backup's, or as soon as it becomes one.
@@ -75,12 +75,12 @@ func (c *Log) followBackup() {
 }
 
 // RestoredIn is Restored for a program beside a folder. The machine is an empty one, on which the log is tried.
-func RestoredIn(disk vfs.FS, dir string, machine Machine) (time.Time, error) {
+func RestoredIn(disk vfs.FS, dir string, machine Machine) (Backup, error) {
 	log, err := readJudging(disk, dir, machine)
 	if err == nil {
 		err = settle(&log, machine)
 	}
-	return log.Backup.Open(machine).Taken, err
+	return log.Backup.Open(machine), err
 }
 
 // settle gives a machine the state after all of a log's entries, committed or not.

@@ -29,7 +29,8 @@ var versions = []int{firstVersion, 2, 3}
 type stateRecord struct {
 	Serial uint64 `json:"serial"`
 	member.State
-	Backup member.Backup `json:"backup,omitzero"` // counts only while the serial is ahead
+	Backup  member.Backup `json:"backup,omitzero"` // like Emptied, it counts only while the serial is ahead
+	Emptied bool          `json:"emptied,omitempty"`
 }
 
 // logRecord is the rest of the log. One with serial 0 is written before the first state, so that a missing file is always a loss.
@@ -41,6 +42,7 @@ type logRecord struct {
 	Entries []member.Entry `json:"entries"`
 	Format  int            `json:"format,omitempty"`
 	Backup  member.Backup  `json:"backup,omitzero"`
+	Emptied bool           `json:"emptied,omitempty"`
 	provenance
 }
 
@@ -92,9 +94,9 @@ func (f *files) read() (member.Log, error) {
 	if !log.Rebase(state.State) {
 		log = member.Log{Base: state.State, Term: max(tail.Term, state.Term), Commit: state.Index}
 	}
-	log.Format, log.Backup = tail.Format, tail.Backup
+	log.Format, log.Backup, log.Emptied = tail.Format, tail.Backup, tail.Emptied
 	if state.Serial != tail.Serial {
-		log.Backup = cmp.Or(state.Backup, tail.Backup)
+		log.Backup, log.Emptied = cmp.Or(state.Backup, tail.Backup), state.Emptied || tail.Emptied
 	}
 	if f.folder != nil && !f.folder.holds(tail.provenance, birth) {
 		f.copied = time.Unix(tail.Written, 0).UTC()
@@ -122,11 +124,14 @@ func (f *files) write(log *member.Log) error {
 		if err := f.prepare(); err != nil {
 			return err
 		}
-		if err := statefile.Write(f.fs, filepath.Join(f.dir, stateFile), version, stateRecord{serial, log.Base, log.Backup}); err != nil {
+		if err := statefile.Write(f.fs, filepath.Join(f.dir, stateFile), version, stateRecord{serial, log.Base, log.Backup, log.Emptied}); err != nil {
 			return err
 		}
 	}
-	record := logRecord{Serial: serial, baseName: base, Term: log.Term, Commit: log.Commit, Entries: log.Entries, Format: log.Format, Backup: log.Backup}
+	record := logRecord{
+		Serial: serial, baseName: base, Term: log.Term, Commit: log.Commit, Entries: log.Entries,
+		Format: log.Format, Backup: log.Backup, Emptied: log.Emptied,
+	}
 	if err := statefile.WriteBorn(f.fs, logPath, version, func(birth vfs.Birth) any {
 		if f.folder != nil {
 			record.provenance = provenance{f.folder.id, birth, time.Now().Unix()}

@@ -50,7 +50,7 @@ func TestALogCountsAsABackupOnlyIfItIsACopy(t *testing.T) {
 			for range 2 { // The mark outlasts the member's own saves.
 				beside := must.Get(raftlog.RestoredIn(vfs.OS, dir, blank()))
 				log = openLone(dir)
-				if log.Restored().IsZero() == c.copied || !beside.Equal(log.Restored()) || (log.WhileOriginal().Err() != nil) != c.copied {
+				if log.Restored().Taken.IsZero() == c.copied || !beside.Taken.Equal(log.Restored().Taken) || (log.WhileOriginal().Err() != nil) != c.copied {
 					t.Errorf("the member takes it for a backup of %v, and a program beside it for one of %v", log.Restored(), beside)
 				}
 				must.Pass(t, log.Rewrite(t.Context()), log.Close())
@@ -69,7 +69,7 @@ func TestACopyWithADamagedLogCountsAsABackup(t *testing.T) {
 	must.Pass(t, os.CopyFS(copied, os.DirFS(dir)))
 	for folder, isCopy := range map[string]bool{dir: false, copied: true} {
 		log = openLone(folder)
-		if log.Restored().IsZero() == isCopy {
+		if log.Restored().Taken.IsZero() == isCopy {
 			t.Errorf("a copy: %v, and a backup of %v", isCopy, log.Restored())
 		}
 		must.Pass(t, log.Close())

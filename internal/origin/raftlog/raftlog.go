@@ -32,6 +32,8 @@ type (
 	// Machine is the state that the log's commands change. The log calls it with its own lock held,
 	// so nobody may call the log while holding the machine's lock.
 	Machine = member.Machine
+	// Backup says that a log may lack the farm's latest changes, and why.
+	Backup = member.Backup
 	// Seat is a member's place in the log.
 	Seat = member.Seat
 	// Status is what a member knows of the log and its members.
@@ -132,7 +134,7 @@ func Open(config Config) (*Log, error) {
 		Peers: config.Peers, Machine: config.Machine, Format: config.Format, NewMachine: config.NewMachine, Shown: config.Shown,
 		Seed: config.Seed, Found: config.Found, Outvoted: config.Outvoted, Inherit: config.Inherit, Logger: config.Log,
 		Holder: member.Holder{Folder: folder.id, Socket: config.Socket},
-		Rand:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Tail: tailEntries, Timeout: timeout,
+		Rand:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Now: time.Now, Tail: tailEntries, Timeout: timeout,
 	}, saved, damage)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", config.Dir, err)

@@ -10,6 +10,9 @@ begin; pub rc1 --tag latest; await 30 "$SB" images --check || broken check; head
 if [ "$CONTROL" = 0 ]; then
   stop B; await 30 "$SB" tag rc1 other || broken tag; origin B # so the witness has saved the name
   rebuild sA sB
+  asks() { ! decided && grep -q 'rebuild.*witness' said; } # N2802: a majority has been emptied
+  await 30 asks || wrong "before the loss is accepted, publish says: $(cat said)"
+  wait_for sb forget --lost-history
   await 30 decided && [ $code = 1 ] && grep -q witness said || wrong "publish says: $(cat said)"
 fi
 rebuild sA sB sV

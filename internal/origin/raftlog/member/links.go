@@ -194,6 +194,7 @@ func (m *Member) Serve(request *Request) {
 	if m.heeds(from) && (request.Gate == m.gate || m.config.Without.Fencing) {
 		m.heardFrom(from)
 		m.noticeRestart(from)
+		m.heedBackup(from)
 		for _, n := range request.Notes {
 			m.receive(from.ID, n)
 		}

@@ -91,6 +91,8 @@ type Log struct {
 	Commit  uint64  `json:"commit"`
 	Format  int     `json:"-"` // the machine's, in a log that is to be saved
 	Backup  Backup  `json:"-"` // the member's, likewise
+	// Emptied says that the member has had no log, and has not woken since. The log that it has taken may lack what it once voted for.
+	Emptied bool `json:"-"`
 }
 
 func (l *Log) exists() bool { return l.Base.Era.Log != "" }

@@ -29,6 +29,7 @@ type Config struct {
 	Inherit    func(own, outranked []byte, forgotten func(addr string) bool) ([]byte, error)
 	Logger     *slog.Logger
 	Rand       *rand.Rand
+	Now        func() time.Time // only dates a Backup
 
 	Tail    int           // how many entries lie between two snapshots
 	Timeout time.Duration // how long a member may be silent, or unable to save, and keep its seat
@@ -55,6 +56,7 @@ type Member struct {
 	// startedAlone is set from a start on a lone origin's log until the operator forces an epoch.
 	startedAlone bool
 	startedBlank bool // see Status
+	emptied      bool // see Log
 
 	network
 	identity
@@ -75,6 +77,7 @@ func Start(config Config, saved Log, damage error) (*Member, error) {
 		}
 	}
 	m.startedAlone, m.backup = m.state.lone(), saved.Backup
+	m.emptied = m.startedBlank || saved.Emptied
 	if config.Seed != nil {
 		m.seed = config.Seed()
 	}
@@ -210,7 +213,7 @@ func (m *Member) head() head {
 
 func (m *Member) report() report {
 	r := report{Run: m.run, Format: m.config.Format, Gate: m.gate, Addrs: m.addrs, Head: m.head(), Saved: m.durable >= m.needed, Damaged: m.damage != nil}
-	r.Backup, r.Emptied, r.claim = m.Backup(), m.startedBlank && m.wakes == 0, m.claim
+	r.Backup, r.Emptied, r.claim = m.Backup(), m.emptied, m.claim
 	if err := m.diskTrouble(); err != nil {
 		r.Disk = err.Error()
 	}

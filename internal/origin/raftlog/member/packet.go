@@ -45,7 +45,7 @@ type report struct {
 	ID        uint64   `json:"id,omitempty"`    // its seat, or 0 while it wakes
 	Head      head     `json:"head"`
 	Backup    Backup   `json:"backup,omitzero"`
-	Emptied   bool     `json:"emptied,omitempty"` // it started with no log, and has yet to wake
+	Emptied   bool     `json:"emptied,omitempty"` // see Log
 	Saved     bool     `json:"saved,omitempty"`   // its whole log is on its disk
 	Disk      string   `json:"disk,omitempty"`    // why it cannot save
 	Failure   string   `json:"failure,omitempty"` // why it could not found a log

@@ -39,6 +39,10 @@ func (m *Member) wake() {
 		StepDownOnRemoval: true, DisableProposalForwarding: true, Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 	}))
 	m.wakes++
+	if m.emptied {
+		m.emptied = false
+		m.changed(false)
+	}
 	m.failure, m.rounds, m.outcomes = nil, nil, map[uint64]probe{}
 	m.restartRequests()
 	m.callAll()

@@ -7,12 +7,14 @@ import (
 
 // A backup's log may lack any later change, and a farm that has only copies of it cannot find that out from Raft. So the log carries
 // a Backup, which goes with it to each member that takes it, and is no part of the state on which members must agree.
-// See journal/copied-logs.md.
+// The same goes for the log that is left when a majority of the voters have lost theirs. See journal/copied-logs.md.
 
 // A Backup says that a log has come from one. It is zero for any other log.
 type Backup struct {
 	Taken   time.Time `json:"taken"`
 	Pardons uint64    `json:"pardons,omitempty"` // the machine's, then
+	// Emptied says that nobody restored a backup. A majority of the voters had lost their logs, and Taken is when a member saw that.
+	Emptied bool `json:"emptied,omitempty"`
 }
 
 // Open returns the Backup, or zero once the operator has accepted the loss of what came after it.
@@ -37,10 +39,17 @@ func (m *Member) backupAfterTaking(from *report) Backup {
 
 // considerBackup ends its Backup once a member with a log of its own has all that this one has committed. That proves nothing if the
 // voters that have lost their logs are a majority, since they may have made changes by themselves. Every member then takes the Backup.
+//
+// If there is none, an emptied member makes one. It hears every voter before it wakes, so the first of that majority to wake has seen
+// the loss. No other member may judge, since its reports may be of two members that were emptied in turn.
 func (m *Member) considerBackup() {
 	shared := m.log.exists() && !m.state.lone()
 	if m.Backup().Taken.IsZero() {
-		if backup := m.othersBackup(); shared && !backup.Taken.IsZero() && m.state.majority(m.hasLostLog) {
+		backup, lost := m.othersBackup(), shared && m.state.majority(m.hasLostLog)
+		if lost && m.emptied && backup.Taken.IsZero() {
+			backup = Backup{Taken: m.config.Now().UTC().Truncate(time.Second), Pardons: m.lastPardons(), Emptied: true}
+		}
+		if lost && !backup.Taken.IsZero() || shared && backup.Emptied {
 			m.backup = backup
 			m.changed(true)
 		}
@@ -57,6 +66,22 @@ func (m *Member) considerBackup() {
 			return
 		}
 	}
+}
+
+// heedBackup takes an emptied majority's Backup from a request, before the notes in that can confirm a read.
+func (m *Member) heedBackup(from *report) {
+	if backup := from.Backup.Open(m.config.Machine); backup.Emptied && m.Backup().Taken.IsZero() {
+		m.backup = backup
+		m.changed(true)
+	}
+}
+
+// lastPardons also counts those in its uncommitted entries, which are for earlier losses.
+func (m *Member) lastPardons() uint64 {
+	log, machine := m.log, m.config.NewMachine()
+	log.Commit = log.lastIndex()
+	must(log.replay(machine))
+	return machine.Pardons()
 }
 
 // reportOf returns the report of a seat's member, which may be this one, or nil unless it has a log of this era.

@@ -61,7 +61,7 @@ func (m *Member) dueSave() *Log {
 	}
 	m.saving, m.saveBegan = m.version, m.now
 	log := m.log
-	log.Format, log.Backup = m.config.Machine.Format(), m.Backup()
+	log.Format, log.Backup, log.Emptied = m.config.Machine.Format(), m.Backup(), m.emptied
 	return &log
 }
 

@@ -509,6 +509,113 @@ func TestAMemberThatWasAwayDoesNotVouchForABackupOfAMajority(t *testing.T) {
 	}
 }
 
+// N2802: a minority is away for a change, and the members that made it are then emptied. In half the seeds, each of those restarts
+// after it has taken the log that is left, and before the next one returns.
+func TestAnEmptiedMajorityNeedsTheOperator(t *testing.T) {
+	for seed := range uint64(40) {
+		s := newScript(t, seed, []int{3, 5}[seed/4%2])
+		members := s.startAll()
+		s.serves(members...)
+		s.runFor(time.Second)
+		away, emptied := members[:len(members)/2], members[len(members)/2:]
+		for _, m := range away {
+			if seed%2 == 0 {
+				m.crash(3 * time.Second)
+			} else {
+				s.isolate(m, 3*time.Second)
+			}
+		}
+		s.serves(emptied...)
+		s.restored = true
+		for _, m := range emptied {
+			m.crash(never)
+			m.disk, m.holder.Folder = member.Log{}, s.fresh()
+		}
+		s.often(20*ms, func() {
+			m := oneOf(s.farm, members...)
+			m.read(func([]byte) bool { return true }, 100*ms, func(ok bool) {
+				if ok && m.Backup().Taken.IsZero() && m.state.Pardons() == 0 {
+					s.fail("%s has confirmed a read", m.name)
+				}
+			})
+		})
+		for i, m := range emptied {
+			s.runFor(s.upTo(4 * time.Second))
+			m.start()
+			if seed/2%2 == 0 && i < len(emptied)-1 {
+				s.runUntil(time.Minute, func() bool { return m.disk.Base.Seats != nil })
+				m.crash(ms)
+			}
+		}
+		s.settle(time.Minute, members...)
+		s.runFor(2 * time.Second)
+		if i := slices.IndexFunc(members, func(m *machine) bool { return !m.Backup().Emptied }); i >= 0 {
+			t.Errorf("seed %d: %s takes its log for the latest", seed, members[i].name)
+		}
+		s.set(away[0], "pardon", func() {})
+		s.wantNoBackup(members)
+	}
+}
+
+// The third member is paused just after it has heard that the first is emptied, and still believes so when it hears the same of the second.
+func TestTwoMembersThatAreEmptiedInTurnAreNoMajority(t *testing.T) {
+	for seed := range uint64(60) {
+		s := newScript(t, seed, 3)
+		members := s.startAll()
+		s.serves(members...)
+		for i, m := range members[:2] {
+			m.crash(never)
+			m.disk, m.holder.Folder = member.Log{}, s.fresh()
+			m.start()
+			if i == 0 {
+				s.runUntil(time.Minute, func() bool { return m.Status().Awake })
+				members[2].pausedUntil = s.now + 2500*ms
+				s.serves(members[:2]...)
+			}
+		}
+		s.settle(time.Minute, members...)
+		s.wantNoBackup(members)
+	}
+}
+
+// N2801: a member of a pair stops, and its store is then started on two machines. Each message between the first and the other voter
+// is in turn the last that arrives, in the stop or in the first one's return. Both machines are read while the second takes changes.
+func TestAStoppedStoreThatStartsInTwoPlacesHasOneVote(t *testing.T) {
+	moved := 0
+	for seed := range uint64(240) {
+		s := newScript(t, seed, 2)
+		members := s.startAll()
+		old, other := members[seed%2], members[1-seed%2]
+		left := int(seed / 2)
+		s.intercept = func(from, to *machine, _ *member.Request, _ func()) bool {
+			if from == to || from != old && to != old {
+				return false
+			}
+			left--
+			return left < 0
+		}
+		old.stop(200*ms, never)
+		copied := old.disk
+		old.start()
+		s.runUntil(2*time.Second, func() bool { return left < 0 })
+		left = 0
+		twin := s.twinOf(old)
+		twin.disk = asBackup(copied)
+		twin.start()
+		for range 80 {
+			s.set(oneOf(s.farm, twin, other), "x", func() { s.get(old, "x", func() {}) })
+			s.set(old, "x", func() { s.get(twin, "x", func() {}) })
+			s.runFor(s.upTo(100 * ms))
+		}
+		if s.counts["changes"] > 0 {
+			moved++
+		}
+	}
+	if t.Log("the vote moved in", moved); moved == 0 || moved == 240 {
+		t.Error("the cuts do not fall on both sides of the opening of the seat")
+	}
+}
+
 func TestOneMemberAtATimeMovesToACopyWithNoOperator(t *testing.T) {
 	for seed := range uint64(60) {
 		s := newScript(t, seed, []int{2, 3, 5}[seed%3])

@@ -246,7 +246,7 @@ func (m *machine) start() {
 	p.Member, err = member.Start(member.Config{
 		Peers: m.peers, Machine: witnessed{p.state, m.farm}, Seed: func() []byte { return m.app.seed(m) }, Found: m.app.found,
 		Format: format, Holder: m.holder, NewMachine: m.app.blank, Shown: func(string) {},
-		Logger: logger, Rand: m.rand, Tail: 10, Timeout: m.timeout, Without: m.without,
+		Logger: logger, Rand: m.rand, Now: func() time.Time { return time.Unix(0, int64(m.now)) }, Tail: 10, Timeout: m.timeout, Without: m.without,
 	}, m.disk, nil)
 	if err != nil {
 		panic(err)
@@ -333,9 +333,9 @@ func (m *machine) tear() {
 		m.disk = *m.saving
 	case 1:
 		m.counts["torn saves"]++
-		m.disk.Backup = cmp.Or(m.saving.Backup, m.disk.Backup)
+		m.disk.Backup, m.disk.Emptied = cmp.Or(m.saving.Backup, m.disk.Backup), m.saving.Emptied || m.disk.Emptied
 		if !m.disk.Rebase(base) {
-			m.disk = member.Log{Base: base, Term: max(base.Term, m.disk.Term), Commit: base.Index, Backup: m.disk.Backup}
+			m.disk = member.Log{Base: base, Term: max(base.Term, m.disk.Term), Commit: base.Index, Backup: m.disk.Backup, Emptied: m.disk.Emptied}
 		}
 	}
 }
