@@ -50,9 +50,14 @@ const crashed, crashesApart = 2, 10 * time.Second
 // It keeps a server running, which is a process that calls Serve with the same files.
 // It removes them when ctx ends, or if a server fails and no other can take over.
 // In a process that Serve has started, it takes over that server's files in place of mounting them.
-func hold(ctx context.Context, files []File, announce func(context.Context, mounted) error, server func() *exec.Cmd, ready func()) (err error) {
+func hold(ctx context.Context, files []File, node *nodeClient, server func() *exec.Cmd, ready func()) (err error) {
 	var all []mounted
-	defer func() { err = errors.Join(err, removeAll(ctx, all)) }()
+	defer func() {
+		err = errors.Join(err, removeAll(ctx, all))
+		for _, m := range all {
+			node.reportEnd(context.WithoutCancel(ctx), m)
+		}
+	}()
 	if os.Getenv(successorVariable) != "" {
 		all = succeed(ctx, files)
 		if !prepareNextServer(ctx, all) {
@@ -66,7 +71,7 @@ func hold(ctx context.Context, files []File, announce func(context.Context, moun
 		}
 		all = append(all, m)
 		if !f.ReadOnly {
-			if err := announce(ctx, m); err != nil {
+			if err := node.announce(ctx, m); err != nil {
 				return err
 			}
 		}

@@ -45,7 +45,7 @@ func RunHolder(ctx context.Context, data, vm string, files []File) error {
 	}
 	defer null.Close()
 	node := &nodeClient{Data: data, VM: vm}
-	return hold(ctx, files, node.announce, func() *exec.Cmd { return fileProcess(serverVerb, os.Args[2:]...) }, func() {
+	return hold(ctx, files, node, func() *exec.Cmd { return fileProcess(serverVerb, os.Args[2:]...) }, func() {
 		fmt.Print(filesReady)
 		_, _ = syscall.Dup3(int(null.Fd()), 1, 0), syscall.Dup3(int(null.Fd()), 2, 0) // all three are open
 	})

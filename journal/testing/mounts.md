@@ -53,7 +53,7 @@ The 75 runs proved little: they killed the whole process group, and on 7.3 that 
 | Root's mount point under `realpath`, `O_NOFOLLOW`, a bind mount, `cp -a`, `tar` and `chown -R` | All right. `find -type f`, `ls -F` and Python's `copytree` take it for a link |
 | A write right after a failed one, beside a reader | No stale page in 4,567 turns on 7.3, nor with the dropper held up. Not tried on the older kernels |
 
-A node that cannot see `/sys` lets the socket write beside a dead file, whose open reader then has old bytes. The manual already asked for `/sys`, and now says why.
+A node that cannot see `/sys` lets the socket write beside a dead file, whose open reader then has old bytes. [It now refuses](pages.md) (N2940).
 
 The emulated tests passed three times out of three on crowded cores, in 207 to 375 s for each kernel.
 

@@ -86,7 +86,9 @@ func TestADeadFileKeepsWritersOutUntilItIsClosed(t *testing.T) {
 	h.fails("attach rc --vm vm --file disk --resume", 75, "still mounted or open")
 	h.socketsRefuse("beside a dead file that is no longer mounted")
 	unmap()
+	h.socketTakes(2)
 	h.attach("--file disk --resume")
+	h.expect("the next file", h.readFile(page), filled(2, page))
 	h.writeFile(filled(1, page))
 	h.expect("the socket", h.readSocket(page), filled(1, page))
 }

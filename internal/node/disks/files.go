@@ -69,6 +69,29 @@ func (t *Table) Mount(ctx context.Context, asked nodeapi.Mount) (struct{}, error
 	})
 }
 
+// Unmount implements nodeapi.Node. Where /sys shows a mount's end, the report only spares a later run of the node that has no /sys.
+func (t *Table) Unmount(ctx context.Context, asked nodeapi.Mount) (struct{}, error) {
+	return withVM(ctx, t, asked.VM, func(ctx context.Context, _ *vm) (none struct{}, _ error) {
+		v, _, err := t.servedAt(ctx, asked.VM, asked.Socket)
+		stays := func(m mounts.Mount) bool { return m.InSight() || !m.IsServedBy(nodeapi.CallerOf(ctx).Process.PID) }
+		if err != nil || slices.ContainsFunc(t.mounts.Of(asked.Socket), stays) {
+			return none, err
+		}
+		err = mounts.Erase(vfs.Retrying(t.guestFiles(), t.dir.VMReserve.DoForGuest), t.mountsFolder(asked.VM), asked.Socket)
+		t.mounts.Remove(asked.Socket) // after a failure, only the node's next run has the mount again
+		t.noteGuests(v, v.continuity)
+		return none, err
+	})
+}
+
+// ifUnseen ends a message about a mount whose end the node may have missed.
+func ifUnseen(m mounts.Mount) string {
+	if m.InSight() {
+		return ""
+	}
+	return ". If it has gone and nobody has it open, which a node without /sys may miss, run detach --keep --force and attach --resume"
+}
+
 // awaitNoOtherFile gives a disk's earlier file a moment to go, and describes it if it stays.
 func (t *Table) awaitNoOtherFile(ctx context.Context, m mounts.Mount) error {
 	ctx, cancel := context.WithTimeout(ctx, clients.PartingTime)
@@ -79,7 +102,7 @@ func (t *Table) awaitNoOtherFile(ctx context.Context, m mounts.Mount) error {
 			return nil
 		}
 		if !retry.Sleep(ctx, 5*time.Millisecond) {
-			return fmt.Errorf("its earlier file %q is still mounted or open: unmount that, and end the programs that use it", found[0].Path)
+			return fmt.Errorf("its earlier file %q is still mounted or open: unmount that, and end the programs that use it%s", found[0].Path, ifUnseen(found[0]))
 		}
 	}
 }
@@ -99,7 +122,7 @@ func (t *Table) holderOf(v *vm, slot int, server process.ID) (process.ID, bool) 
 func (t *Table) leaveToFile(pass *clients.Pass, socket string, pid int) (serve bool) {
 	pass.Restrict(func() error {
 		if found := t.mounts.Of(socket); len(found) > 0 && !found[0].IsServedBy(pid) {
-			return fmt.Errorf("the disk is mounted as the file %q, which is its only writer: write to that file, or unmount and close it", found[0].Path)
+			return fmt.Errorf("the disk is mounted as the file %q, which is its only writer: write to that file, or unmount and close it%s", found[0].Path, ifUnseen(found[0]))
 		}
 		return nil
 	})

@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"swarmboot/internal/node/clients"
 	"swarmboot/internal/node/life"
+	"swarmboot/internal/node/mounts"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/platform/retry"
@@ -31,6 +33,7 @@ func (t *Table) facts(v *vm) *life.Disk {
 		State: v.record.State, VM: v.record.Name, User: v.record.User, Refused: v.usable(), Unread: v.unread,
 		Written: v.refused == nil && (writing || v.disk.Written()), InUse: len(v.clients.List()) > 0,
 		InDoubt: v.clients.InDoubt(), Unclaimed: v.unclaimed(), WrittenInTenancy: v.rewritten(),
+		UnseenFile: slices.ContainsFunc(t.mounts.Of(t.nbdSockets(v.record)...), func(m mounts.Mount) bool { return !m.InSight() }),
 	}
 }
 

@@ -16,6 +16,8 @@ type Disk struct {
 	Written bool
 	InUse   bool
 	InDoubt bool // it may have a client that the node does not know of
+	// UnseenFile says that it has a writable file whose end the node cannot see. Only a new socket frees it from one that has died.
+	UnseenFile bool
 	// Unclaimed says that it was kept and then resumed, and that no process is known to have written to it since. The resume's caller may have failed.
 	Unclaimed bool
 	// WrittenInTenancy says that a process is known to have written to a resumed disk under its present ID.
@@ -178,7 +180,9 @@ func Detach(d *Disk, r nodeapi.Detach, caller nodeapi.Caller) (step Step, err er
 }
 
 // cutsOff reports whether a request may take the disk from a process.
-func (d *Disk) cutsOff(r nodeapi.Detach) bool { return r.Force && d.InUse || d.InDoubt }
+func (d *Disk) cutsOff(r nodeapi.Detach) bool {
+	return r.Force && (d.InUse || d.UnseenFile) || d.InDoubt
+}
 
 func (d *Disk) keepAsAsked(r nodeapi.Detach, caller nodeapi.Caller) Step {
 	next := d.asLeft()

@@ -1,8 +1,9 @@
 // Package mounts knows which disks are mounted as writable files, so that each such file is its disk's only writer.
 //
 // The kernel caches a file's pages, and would not notice a write that came another way. A mount therefore counts for as long as
-// the kernel may have pages of it: until it has been unmounted everywhere, and every process has closed and unmapped it. Nobody has to
-// report that, and no restart of the node or of the file's server ends it. See journal/one-writer-for-a-file.md.
+// the kernel may have pages of it: until it has been unmounted everywhere, and every process has closed and unmapped it. No restart of the
+// node or of the file's server ends it. The node sees the end in /sys. Without /sys, a mount lasts until its holder reports the end.
+// See journal/one-writer-for-a-file.md.
 package mounts
 
 import (
@@ -61,7 +62,7 @@ func (s *Set) Of(sockets ...string) (found []Mount) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, socket := range sockets {
-		if m, known := s.bySocket[socket]; known && m.lasts() {
+		if m, known := s.bySocket[socket]; known && m.Lasts() {
 			found = append(found, m)
 		}
 	}
@@ -76,17 +77,24 @@ func (s *Set) Add(found ...Mount) {
 		s.bySocket = map[string]Mount{}
 	}
 	for _, m := range found {
-		if m.lasts() {
+		if m.Lasts() {
 			s.bySocket[m.Socket] = m
 		}
 	}
+}
+
+// Remove forgets a mount whose holder has reported its end.
+func (s *Set) Remove(socket string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.bySocket, socket)
 }
 
 // Prune forgets the mounts that have ended.
 func (s *Set) Prune() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	maps.DeleteFunc(s.bySocket, func(_ string, m Mount) bool { return !m.lasts() })
+	maps.DeleteFunc(s.bySocket, func(_ string, m Mount) bool { return !m.Lasts() })
 }
 
 // Load adds the mounts that Save has noted in a VM's folder.
@@ -106,12 +114,17 @@ func read(disk vfs.FS, folder string) (found []Mount, _ error) {
 }
 
 // Save notes a mount in its VM's folder, beside the earlier ones that last. Calls for one folder must not overlap.
-func Save(disk vfs.FS, folder string, m Mount) error {
+func Save(disk vfs.FS, folder string, m Mount) error { return replace(disk, folder, m.Socket, m) }
+
+// Erase undoes Save.
+func Erase(disk vfs.FS, folder, socket string) error { return replace(disk, folder, socket) }
+
+func replace(disk vfs.FS, folder, socket string, with ...Mount) error {
 	all, err := read(disk, folder)
 	if err != nil {
 		return err
 	}
-	all = slices.DeleteFunc(all, func(earlier Mount) bool { return earlier.Socket == m.Socket || !earlier.lasts() })
-	text, _ := json.Marshal(append(all, m)) // it is plain data
+	all = slices.DeleteFunc(all, func(earlier Mount) bool { return earlier.Socket == socket || !earlier.Lasts() })
+	text, _ := json.Marshal(append(all, with...)) // it is plain data
 	return vfs.ReplaceFile(disk, filepath.Join(folder, fileName), text, 0o600)
 }

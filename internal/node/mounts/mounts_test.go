@@ -36,9 +36,9 @@ func TestAMountLastsUntilItsFileSystemHasGone(t *testing.T) {
 		"another has its number":             {Mount{Device: living, Superblock: superblockOf(living) + 1, Holder: serving}, false},
 		"it has gone":                        {Mount{Device: gone, Superblock: 1, Holder: serving}, false},
 		"/sys was hidden, and it is served":  {Mount{Device: living, Holder: serving}, true},
-		"/sys was hidden, and it has no one": {Mount{Device: living, Holder: dead}, false},
+		"/sys was hidden, and it has no one": {Mount{Device: living, Holder: dead}, true},
 	} {
-		if got := c.lasts(); got != c.want {
+		if got := c.Lasts(); got != c.want {
 			t.Errorf("%s: lasts = %v", name, got)
 		}
 	}

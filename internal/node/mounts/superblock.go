@@ -1,10 +1,6 @@
 package mounts
 
-import (
-	"errors"
-
-	"golang.org/x/sys/unix"
-)
+import "golang.org/x/sys/unix"
 
 // superblocks has a folder for each FUSE file system that the kernel has in memory, named after its device. Any user can look there.
 const superblocks = "/sys/devices/virtual/bdi/"
@@ -16,15 +12,10 @@ func superblockOf(device string) uint64 {
 	return folder.Ino
 }
 
-// lasts reports whether the kernel may still have pages of the file. Only /sys shows that for a file that has lost its servers,
-// so without /sys a mount lasts as long as they do.
-func (m Mount) lasts() bool {
-	switch {
-	case !m.Holder.MayBeOfThisBoot():
-		return false
-	case m.Superblock != 0 && superblockOf("") != 0:
-		return superblockOf(m.Device) == m.Superblock
-	default:
-		return m.Holder.OutOfSight() || !errors.Is(unix.Kill(-m.Holder.PID, 0), unix.ESRCH)
-	}
+// InSight reports whether this process can see the mount's end in /sys.
+func (m Mount) InSight() bool { return m.Superblock != 0 && superblockOf("") != 0 }
+
+// Lasts reports whether the kernel may still have pages of the file. Only /sys can show that it has none.
+func (m Mount) Lasts() bool {
+	return m.Holder.MayBeOfThisBoot() && (!m.InSight() || superblockOf(m.Device) == m.Superblock)
 }

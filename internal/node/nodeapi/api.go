@@ -33,6 +33,7 @@ type Node interface {
 	Start(context.Context, Start) (Disk, error)
 	FileFailed(context.Context, FileFailure) (Disk, error)
 	Mount(context.Context, Mount) (struct{}, error)
+	Unmount(context.Context, Mount) (struct{}, error)
 	Seek(context.Context, Seek) (int64, error)
 	TooOld(context.Context, TooOld) (bool, error)
 	Detach(context.Context, Detach) (Detached, error)

@@ -22,6 +22,11 @@ func (c Client) Mount(ctx context.Context, m Mount) (struct{}, error) {
 	return call[struct{}](ctx, c, http.MethodPost, "mount", m)
 }
 
+// Unmount implements Node. The file's holder says with it that nobody has the file open, or can open it again.
+func (c Client) Unmount(ctx context.Context, m Mount) (struct{}, error) {
+	return call[struct{}](ctx, c, http.MethodPost, "unmount", m)
+}
+
 // Seek asks where a disk's next hole or next data begins, as lseek does. The answer is the disk's size if there is none.
 type Seek struct {
 	VM     string `json:"vm"`

@@ -57,6 +57,7 @@ func handler(n Node) http.Handler {
 	handle("POST", "start", command(n.Start))
 	handle("POST", "file-failed", command(n.FileFailed))
 	mux.Handle("POST /"+protocol+"/mount", command(forVisible(n.Mount)))
+	mux.Handle("POST /"+protocol+"/unmount", command(forVisible(n.Unmount)))
 	mux.Handle("POST /"+protocol+"/seek", command(n.Seek))
 	mux.HandleFunc("POST /"+protocol+"/lease", letCache)
 	mux.Handle("POST /"+protocol+"/too-old", command(n.TooOld))
