@@ -31,11 +31,11 @@ With a wait for their reaping, it took the write in all three.
 | A punch or a direct write while its page is written back | 6,000 turns were right |
 | A punch beside stores to the same page | No punch of 8,186 was lost, and no store of 15,638 |
 
-## What did not hold, here or on ext4
+## N2941: what did not hold, here or on ext4
 
 A direct write is undone if another process stores to the same page meanwhile, since the kernel reads that page during the write and later writes it back whole.
 The file lost 4,514 of 12,722 such writes, that of 0.6.0 lost 932 of 7,627, and a plain file on ext4 lost 282 of 31,718. On ext4, `msync` then failed with EIO. On ours it
-does not. It is not fixed, and the manual now warns of it. A fix would have to patch each write-back with the writes that it has missed.
+does not. It stays open. A fix would have to patch each write-back with the writes that it has missed.
 
 ## The changed tests
 
