@@ -17,6 +17,10 @@ Entries name releases by commit or by order:
 | 0.2.0 | efbb8a3 | The second release |
 | 0.3.0 | 352526e | The third release |
 | 0.4.0 | bd3661c | The fourth release |
+| 0.5.0 | 88dce62a | |
+| 0.6.0 | 7247799c | |
+
+Entries from before 0.7.0 name scripts in `test/known`. Those are now in `test/system`, where `git grep` finds each by its bug's ID.
 
 ## Routes and scheduling
 
@@ -304,6 +308,7 @@ current figures. [testing/](testing) has the other testers' reports, with the le
 | [where-the-time-goes](where-the-time-goes.md) | A next release of 30 GB on 400 hosts at 0.6.0, by phase and by machine, beside the limit. Half of the wait is the publish, and the tail is stolen processors. |
 | [earlier-figures](earlier-figures.md) | What 0.2.0 to 0.4.0 measured, beside libtorrent and the first working version. |
 | [release-0.6.0](release-0.6.0.md) | What the fixes of 0.6.0 cost. |
+| [release-0.7.0](release-0.7.0.md) | What the changes of 0.7.0 cost a storm. |
 | [release-0.5.0](release-0.5.0.md) | The upgrade from 0.4.0 under guests, the fixtures of a killed node, and the README's steps. |
 | [size-of-the-origin](size-of-the-origin.md) | Why the origin's code grew, although the log was meant to shrink it. |
 | [a-machine-each](a-machine-each.md) | Storms of 400 hosts on 400 machines, beside 0.2.0. [inlets](inlets.md) follows from it. |
