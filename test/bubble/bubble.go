@@ -12,6 +12,8 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"runtime/debug"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -39,6 +41,11 @@ func Test(t *testing.T, test func(*testing.T)) {
 	t.Parallel()
 	child := exec.CommandContext(t.Context(), os.Args[0], arguments(t)...)
 	child.Env, child.SysProcAttr = append(os.Environ(), chosen+"="+t.Name()), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if detectsRaces() {
+		// Go's runtime runs all of a bubble's timers in one context of the race detector, and crashes if two threads use that at once.
+		// The detector goes by what orders two accesses, and not by whether they overlap, so it still finds races on one thread.
+		child.Env = append(child.Env, "GOMAXPROCS=1")
+	}
 	out, err := child.CombinedOutput()
 	reported := func(verdict string) bool { return bytes.Contains(out, []byte("--- "+verdict+": "+t.Name()+" (")) }
 	switch {
@@ -49,6 +56,11 @@ func Test(t *testing.T, test func(*testing.T)) {
 	default:
 		t.Errorf("the test's process ended with %v:\n%s", child.ProcessState, out)
 	}
+}
+
+func detectsRaces() bool {
+	build, ok := debug.ReadBuildInfo()
+	return ok && slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
 
 func runHere(t *testing.T, test func(*testing.T)) {
