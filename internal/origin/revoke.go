@@ -144,8 +144,9 @@ func (o *Origin) saveKeyBook() error {
 	if err == nil && b.isBackup {
 		b.isBackup = o.disk.Remove(filepath.Join(o.dir, offline.BackupFile)) != nil
 	}
-	if len(record.Revocations) != len(b.saved) { // only this goroutine changes b.saved
-		o.farm.Renew()
+	// The log comes second, since a copy that is made between the two saves must not have the new log and the old keys.
+	if err == nil && len(record.Revocations) != len(b.saved) { // only this goroutine changes b.saved
+		err = o.farm.Renew(o.ctx)
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()

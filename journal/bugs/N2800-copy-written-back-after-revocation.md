@@ -20,7 +20,7 @@ A member saves its log again whenever it has saved a new revocation. Recording a
 
 ## What stays
 
-`revoke` does not wait for that save. A kill in those milliseconds, followed by such a restore with no start between, would still go unnoticed.
+At first `revoke` did not wait for that save. That became [N2950](N2950-revocation-confirmed-before-log-is-saved.md).
 
 ## Test
 

@@ -11,9 +11,25 @@ import (
 // noCommand changes nothing in a Machine.
 const noCommand = "{}"
 
-// Renew has the log saved again soon, as a new file. Call it after saving anything else that an old copy of the folder would lack.
+// savePause is the time between two looks at a save that is awaited.
+const savePause = 5 * time.Millisecond
+
+// Renew returns once the log has been saved again, as a new file. Call it after saving anything else that an old copy of the folder would lack.
 // A copy that is then written over the folder shows as one, even if the log has had no entry since.
-func (c *Log) Renew() { c.update(c.member.SaveAgain) }
+func (c *Log) Renew(ctx context.Context) error {
+	var saved func() (bool, error)
+	c.update(func() { saved = c.member.SaveAgain() })
+	for {
+		c.mu.Lock()
+		done, err := saved()
+		c.mu.Unlock()
+		if done || err != nil {
+			return err
+		} else if c.ctx.Err() != nil || !retry.Sleep(ctx, savePause) {
+			return errClosed
+		}
+	}
+}
 
 // Rewrite returns once both files have been written anew, in case they have been damaged or deleted under the running member.
 func (c *Log) Rewrite(ctx context.Context) error {
@@ -29,7 +45,7 @@ func (c *Log) Rewrite(ctx context.Context) error {
 		if written {
 			_, err := (&files{fs: c.files.fs, dir: c.files.dir}).read()
 			return err
-		} else if c.ctx.Err() != nil || !retry.Sleep(ctx, 5*time.Millisecond) {
+		} else if c.ctx.Err() != nil || !retry.Sleep(ctx, savePause) {
 			return cmp.Or(c.Status().Problem, ctx.Err(), errClosed)
 		}
 	}

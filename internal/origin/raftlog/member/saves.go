@@ -41,8 +41,17 @@ func (m *Member) changed(binding bool) {
 	}
 }
 
-// SaveAgain has the log saved although it has not changed.
-func (m *Member) SaveAgain() { m.changed(false) }
+// SaveAgain has the log saved although it has not changed. The function says whether that is done, or else why it cannot be, if it knows.
+func (m *Member) SaveAgain() (saved func() (bool, error)) {
+	m.changed(false)
+	version := m.version
+	return func() (bool, error) {
+		if m.durable >= version || !m.log.exists() {
+			return true, nil
+		}
+		return false, m.diskTrouble()
+	}
+}
 
 func (m *Member) sendOnceSaved(to uint64, n note) {
 	if m.durable >= m.needed {
