@@ -26,6 +26,7 @@
 // A log that was not written in its present folder and file is a copy, and is marked as a backup's. The mark goes with the log to other
 // members. It ends when the operator accepts the loss, or when a member with a log of its own has all that this one has committed, unless the
 // voters that have lost their logs are a majority. If such a majority is on empty disks alone, the log that is left gets the mark too.
+// A member that wakes beside such a majority says so in the mark, which every member then takes, and only the operator ends.
 //
 // A restore of every member gives a log two histories, between which terms cannot choose. Members then go by the machine's marks. A log that has
 // all of the other's changes, but for those whose loss is accepted, begins an era. Otherwise a waking member takes the running farm's log,

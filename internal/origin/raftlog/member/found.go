@@ -138,23 +138,32 @@ func (m *Member) mayHaveBeenOutvoted() bool {
 	if m.state.lone() { // Its log may be from before the peers that it has been waiting for joined.
 		return m.wakes == 0
 	}
-	silent, trial := m.silentVoters(), State{Seats: maps.Clone(m.state.Seats)}
-	isSilent := func(id uint64) bool { return slices.Contains(silent, trial.Seats[id].Addr) }
-	outvoted := func() bool {
+	silent := m.silentVoters()
+	return m.anySeating(func(trial *State) bool {
+		isSilent := func(id uint64) bool { return slices.Contains(silent, trial.Seats[id].Addr) }
 		return trial.majority(isSilent) || slices.ContainsFunc(trial.voters(), func(helper uint64) bool {
 			return !m.hasWoken(trial.Seats[helper].Addr) && trial.majority(func(id uint64) bool { return id == helper || isSilent(id) })
 		})
-	}
+	})
+}
+
+// anySeating reports whether the seats pass a test, before or after any uncommitted entry. The trial has only seats.
+func (m *Member) anySeating(test func(trial *State) bool) bool {
+	trial := State{Seats: m.state.Seats}
 	for _, entry := range m.uncommitted() {
-		if outvoted() {
+		if entry.Change == nil {
+			continue
+		} else if test(&trial) {
 			return true
-		} else if change := entry.Change; change != nil && change.Seat != nil {
+		}
+		trial.Seats = maps.Clone(trial.Seats)
+		if change := entry.Change; change.Seat != nil {
 			trial.Seats[change.ID] = *change.Seat
-		} else if change != nil {
+		} else {
 			delete(trial.Seats, change.ID)
 		}
 	}
-	return outvoted()
+	return test(&trial)
 }
 
 // hasWoken reports whether the member at an address is known to have caught up since it started.

@@ -162,7 +162,7 @@ func (m *Member) Resign() (done bool) {
 // otherVoter reports whether another voter answers, and passes a test.
 func (m *Member) otherVoter(test func(*report) bool) bool {
 	return slices.ContainsFunc(m.state.voters(), func(id uint64) bool {
-		r := m.reportOf(id)
+		r := m.reportOf(m.state.Seats[id].Addr)
 		return id != m.id && r != nil && test(r)
 	})
 }

@@ -2,6 +2,7 @@ package member
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
@@ -15,6 +16,9 @@ type Backup struct {
 	Pardons uint64    `json:"pardons,omitempty"` // the machine's, then
 	// Emptied says that nobody restored a backup. A majority of the voters had lost their logs, and Taken is when a member saw that.
 	Emptied bool `json:"emptied,omitempty"`
+	// Majority says that a member has seen a majority of the voters without their logs, beside another that may be unaware of it.
+	// Whoever hears of such a Backup takes it, and only the operator ends it.
+	Majority bool `json:"majority,omitempty"`
 }
 
 // Open returns the Backup, or zero once the operator has accepted the loss of what came after it.
@@ -45,16 +49,19 @@ func (m *Member) backupAfterTaking(from *report) Backup {
 func (m *Member) considerBackup() {
 	shared := m.log.exists() && !m.state.lone()
 	if m.Backup().Taken.IsZero() {
-		backup, lost := m.othersBackup(), shared && m.state.majority(m.hasLostLog)
+		backup, lost := m.othersBackup(), shared && m.anyMajority(m.hasLostLog)
 		if lost && m.emptied && backup.Taken.IsZero() {
-			backup = Backup{Taken: m.config.Now().UTC().Truncate(time.Second), Pardons: m.lastPardons(), Emptied: true}
+			backup = Backup{Taken: m.config.Now().UTC().Truncate(time.Second), Pardons: m.lastPardons(), Emptied: true, Majority: true}
 		}
-		if lost && !backup.Taken.IsZero() || shared && backup.Emptied {
+		if lost && !backup.Taken.IsZero() || shared && backup.Majority {
 			m.backup = backup
 			m.changed(true)
 		}
 		return
-	} else if shared && m.state.majority(func(id uint64) bool { return m.reportOf(id) == nil || m.hasLostLog(id) }) {
+	}
+	// An awake member's reports may be from before the loss, so they must not end a majority's Backup.
+	mayHaveLostLog := func(addr string) bool { return m.reportOf(addr) == nil || m.hasLostLog(addr) }
+	if m.backup.Majority || shared && m.anyMajority(mayHaveLostLog) {
 		return
 	}
 	for _, a := range m.answers() {
@@ -68,12 +75,29 @@ func (m *Member) considerBackup() {
 	}
 }
 
-// heedBackup takes an emptied majority's Backup from a request, before the notes in that can confirm a read.
-func (m *Member) heedBackup(from *report) {
-	if backup := from.Backup.Open(m.config.Machine); backup.Emptied && m.Backup().Taken.IsZero() {
-		m.backup = backup
+// spreadBackup is for a member that is about to wake, and so has heard every voter. One that has stayed awake may not have.
+func (m *Member) spreadBackup() {
+	kept := func(seat Seat) bool { return !m.hasLostLog(seat.Addr) }
+	if !m.Backup().Taken.IsZero() && m.anyMajority(m.hasLostLog) && slices.ContainsFunc(m.possibleSeats(), kept) {
+		m.backup.Majority = true
 		m.changed(true)
 	}
+}
+
+// heedBackup takes a majority's Backup from a request, before the notes in that can confirm a read.
+func (m *Member) heedBackup(from *report) {
+	if backup := from.Backup.Open(m.config.Machine); backup.Majority && !m.Backup().Majority {
+		m.backup = cmp.Or(m.Backup(), backup)
+		m.backup.Majority = true
+		m.changed(true)
+	}
+}
+
+// anyMajority reports whether most voters pass a test, before or after any uncommitted entry.
+func (m *Member) anyMajority(test func(addr string) bool) bool {
+	return m.anySeating(func(trial *State) bool {
+		return trial.majority(func(id uint64) bool { return test(trial.Seats[id].Addr) })
+	})
 }
 
 // lastPardons also counts those in its uncommitted entries, which are for earlier losses.
@@ -84,9 +108,8 @@ func (m *Member) lastPardons() uint64 {
 	return machine.Pardons()
 }
 
-// reportOf returns the report of a seat's member, which may be this one, or nil unless it has a log of this era.
-func (m *Member) reportOf(id uint64) *report {
-	addr := m.state.Seats[id].Addr
+// reportOf returns the report of the member at an address, which may be this one, or nil unless it has a log of this era.
+func (m *Member) reportOf(addr string) *report {
 	if m.isSelf(addr) {
 		return new(m.report())
 	} else if r := m.reportFrom(addr); r != nil && r.Head.Era == m.state.Era {
@@ -95,10 +118,10 @@ func (m *Member) reportOf(id uint64) *report {
 	return nil
 }
 
-// hasLostLog reports whether a seat's member is on a backup, or has yet to wake on an empty disk. Nothing is lost in an era that has
+// hasLostLog reports whether a member is on a backup, or has yet to wake on an empty disk. Nothing is lost in an era that has
 // only been founded.
-func (m *Member) hasLostLog(id uint64) bool {
-	r := m.reportOf(id)
+func (m *Member) hasLostLog(addr string) bool {
+	r := m.reportOf(addr)
 	return r != nil && r.Head.used() && (r.Emptied || !r.Backup.Open(m.config.Machine).Taken.IsZero())
 }
 

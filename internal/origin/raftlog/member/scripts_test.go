@@ -531,14 +531,7 @@ func TestAnEmptiedMajorityNeedsTheOperator(t *testing.T) {
 			m.crash(never)
 			m.disk, m.holder.Folder = member.Log{}, s.fresh()
 		}
-		s.often(20*ms, func() {
-			m := oneOf(s.farm, members...)
-			m.read(func([]byte) bool { return true }, 100*ms, func(ok bool) {
-				if ok && m.Backup().Taken.IsZero() && m.state.Pardons() == 0 {
-					s.fail("%s has confirmed a read", m.name)
-				}
-			})
-		})
+		s.forbidReads()
 		for i, m := range emptied {
 			s.runFor(s.upTo(4 * time.Second))
 			m.start()

@@ -129,6 +129,7 @@ func (m *Member) considerWaking() {
 		m.log.Term = term
 		m.changed(true)
 	}
+	m.spreadBackup()
 	m.wake()
 }
 
