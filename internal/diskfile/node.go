@@ -71,9 +71,14 @@ func (c *nodeClient) Seek(ctx context.Context, socket string, from int64, hole b
 	return c.node().Seek(ctx, nodeapi.Seek{VM: c.VM, Socket: socket, From: from, Hole: hole})
 }
 
+// superblock describes the file that is at the path now, so that a later one can be told from it.
+func (m mounted) superblock() nodemounts.Mount {
+	return nodemounts.New(m.Socket, m.Path, deviceAt(m.Path), process.Of(os.Getpid()))
+}
+
 // announce makes a new file its disk's only writer.
 func (c *nodeClient) announce(ctx context.Context, m mounted) error {
-	c.announced = append(c.announced, nodemounts.New(m.Socket, m.Path, deviceAt(m.Path), process.Of(os.Getpid())))
+	c.announced = append(c.announced, m.superblock())
 	_, err := nodeapi.OverRestart(ctx, slog.New(slog.DiscardHandler), time.Time{}, func() (struct{}, error) {
 		return c.node().Mount(ctx, nodeapi.Mount{VM: c.VM, Socket: m.Socket, Path: m.Path, Device: deviceAt(m.Path)})
 	})

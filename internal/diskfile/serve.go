@@ -127,9 +127,11 @@ func Serve(ctx context.Context, files []File, node Node, holder func() *exec.Cmd
 			return err
 		}
 		relays, connections = append(relays, r), append(connections, r.node)
+		own := m.superblock()
 		running.Go(func() {
 			r.run()
-			if socket, _ := mountedAt(m.Path); socket == m.Socket && !m.ReadOnly && r.node.isOpen() { // an unmount would have removed it first
+			// An unmount would have removed it first. The path may have the disk's next file by now, which only /sys tells from this one.
+			if socket, _ := mountedAt(m.Path); socket == m.Socket && own.Lasts() && !m.ReadOnly && r.node.isOpen() {
 				node.NoteRefusal(ctx, errAborted)
 			}
 			r.node.hangUp()

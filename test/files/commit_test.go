@@ -7,8 +7,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"swarmboot/internal/diskfile"
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/rigtest"
+	"swarmboot/internal/platform/process"
 	"swarmboot/test/must"
 )
 
@@ -143,4 +145,27 @@ func (h *host) expectRefusalAfter(guest *os.File, cause string) {
 	}
 	_ = guest.Close() // it may fail as the write has
 	h.fails("commit vm --name next", 1, cause)
+}
+
+// N2960: a server that was slow to notice its file's unmount took the path's next file for its own, and so the unmount for a forced one.
+func TestCommitTakesADiskWhoseFileWasMountedAgain(t *testing.T) {
+	h := newHost(t)
+	guest := h.writingGuest()
+	must.Pass(t, guest.Close()) // the kernel now knows that a close need not wait for the server
+	guest = h.open(os.O_RDWR)
+	old := h.server()
+	must.Pass(t, unix.Kill(old.PID, unix.SIGSTOP))
+	h.until("the server has stopped", func() bool { return must.Get(process.Stat(old.PID)).State == "T" })
+	must.Pass(t, guest.Close(), unix.Unmount(h.path, unix.MNT_DETACH|unix.UMOUNT_NOFOLLOW))
+	attach := h.command("attach rc --vm vm --file disk --resume")
+	must.Pass(t, attach.Start())
+	attached := make(chan error, 1)
+	go func() { attached <- attach.Wait() }()
+	h.until("the next file is mounted", func() bool { // attach waits a while for the old server, and then gives up
+		return len(attached) > 0 || diskfile.PathOf(h.disk) != ""
+	})
+	must.Pass(t, unix.Kill(old.PID, unix.SIGCONT))
+	<-attached
+	h.until("the old server has ended", func() bool { return !old.Alive() })
+	h.run("commit vm --name next")
 }
