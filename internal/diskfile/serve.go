@@ -130,8 +130,8 @@ func Serve(ctx context.Context, files []File, node Node, holder func() *exec.Cmd
 		own := m.superblock()
 		running.Go(func() {
 			r.run()
-			// An unmount would have removed it first. The path may have the disk's next file by now, which only /sys tells from this one.
-			if socket, _ := mountedAt(m.Path); socket == m.Socket && own.Lasts() && !m.ReadOnly && r.node.isOpen() {
+			// An unmount would have removed each of its mounts first. The disk may have its next file by now, which only /sys tells from this one.
+			if isMounted(m.Socket) && own.Lasts() && !m.ReadOnly && r.node.isOpen() {
 				node.NoteRefusal(ctx, errAborted)
 			}
 			r.node.hangUp()

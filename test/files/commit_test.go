@@ -169,3 +169,16 @@ func TestCommitTakesADiskWhoseFileWasMountedAgain(t *testing.T) {
 	h.until("the old server has ended", func() bool { return !old.Alive() })
 	h.run("commit vm --name next")
 }
+
+// N2962: the server looked for its mount only at the path where it had made it.
+func TestCommitRefusesADiskWhoseFileWasForcedAtAnotherPath(t *testing.T) {
+	h := newHost(t)
+	guest, other := h.writingGuest(), h.path+".bound"
+	must.Pass(t, os.WriteFile(other, nil, 0o600), unix.Mount(h.path, other, "", unix.MS_BIND, ""))
+	t.Cleanup(func() { _ = unix.Unmount(other, unix.MNT_DETACH) }) // it may have gone with its disk
+	busy := must.Get(unix.Open(other, unix.O_PATH|unix.O_CLOEXEC, 0))
+	defer unix.Close(busy)
+	must.Pass(t, unix.Unmount(h.path, unix.MNT_DETACH))
+	_ = unix.Unmount(other, unix.MNT_FORCE) // it aborts the connection, and then finds the mount busy
+	h.expectRefusalAfter(guest, "umount --force")
+}
