@@ -329,6 +329,8 @@ current figures. [testing/](testing) has the other testers' reports, with the le
 | [testing/standalone-and-data-path](testing/standalone-and-data-path.md) | Six faults of standalone runs, exports, files and an example, and what held for the pool of workers and for publishing. |
 | [testing/stages-and-changes](testing/stages-and-changes.md) | Six faults of staged publishes, `--base`, `verify` and `--wait`, and what held for overlays and reflink copies. |
 | [testing/gaps](testing/gaps.md) | A second reading of the fixes to verdicts, dead files and saves: seven more faults fixed, and one left open. |
+| [testing/ends](testing/ends.md) | Sound work on a `--file` under pauses and restarts, two fixes of forced unmounts, and ways to close N2927. |
+| [testing/emptied-majority](testing/emptied-majority.md) | Two faults of an emptied majority, both fixed, and a second reading of four fixes. |
 | [testing/verdicts](testing/verdicts.md) | Five faults in the verdicts and commits of 0.7.0, and what held for restarts, saves and unanswered reads. |
 | [testing/costs-and-gaps](testing/costs-and-gaps.md) | What the fixes of 0.4.0 cost together. |
 | [testing/core-record-0.6.0](testing/core-record-0.6.0.md) | A record under 392 faults held, and a reading of the catalogue found six bugs |

@@ -165,7 +165,7 @@ func TestCommitTakesADiskWhoseFileWasMountedAgain(t *testing.T) {
 		return len(attached) > 0 || diskfile.PathOf(h.disk) != ""
 	})
 	must.Pass(t, unix.Kill(old.PID, unix.SIGCONT))
-	<-attached
+	t.Log("attach ended with", <-attached)
 	h.until("the old server has ended", func() bool { return !old.Alive() })
 	h.run("commit vm --name next")
 }
