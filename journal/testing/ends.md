@@ -24,6 +24,11 @@ that a restart now happens to save, so it should come with the fix of that.
 | Writes that failed after a forced unmount with the node down, or after a forced or lazy unmount and a kill of the server | All 27 were refused |
 | The tests of commits in `test/files` 8 times, the history check's four tests of jobs and files twice, and N2900's script 5 times | No failure |
 
+Those turns had the fix of N2960. Another 621 had both fixes, and failed only by N2961, 12 times.
+
+The set-up of `files/late-answer-gives-no-older-folder` failed once. It killed the server right after it had sent SIGSTOP to the holder, whose other threads can run on for a moment and start the next server.
+Leaving the stop out gives the same logs. That script, its sibling and `kill_both` now wait for the stop. The race itself was not seen a second time.
+
 In a first run, one node ended without a word, by SIGHUP. Its process group got none, and the program sends none of its own. The machine was shared, the sender was not found, and it did not recur.
 
 ## Ways to close N2927
@@ -43,4 +48,4 @@ Neither was built or tried.
 
 ## Not tried
 
-The fixes of a save's times and `rewritten` were only read. No power was lost, and the two new fixes did not meet Linux 6.1 or 6.12.
+The fixes of a save's times and `rewritten` were only read. No power was lost. Of `test/files`, only the three tests of forced and repeated mounts finished under Linux 6.1 and 6.12, and passed.
