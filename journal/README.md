@@ -338,6 +338,7 @@ current figures. [testing/](testing) has the other testers' reports, with the le
 | [testing/clients-and-connectors-0.6.0](testing/clients-and-connectors-0.6.0.md) | 14 faults of jobs, files and the libvirt hook, and what held. |
 | [testing/fixes-of-jobs](testing/fixes-of-jobs.md), [gc and tags](testing/fixes-of-gc-and-tags.md), [the log](testing/fixes-of-the-log.md) | 19 faults in and beside those fixes, and what held. |
 | [testing/mounts](testing/mounts.md) | Three wrong answers and a hang in a cached `--file`, and what held. |
+| [testing/marks](testing/marks.md) | Three ways in which lost stores went unnoticed, one that stays, and what held in new and growing farms. |
 | [testing/pages](testing/pages.md) | A node without `/sys` beside a dead `--file`, and a second reading of that file's fixes and tests. |
 | [testing/fixes-of-files-and-formats](testing/fixes-of-files-and-formats.md) | Seven faults in the fixes of `--file` and of source formats, and what held. |
 | [testing/fixes-of-backups-keys-and-reads](testing/fixes-of-backups-keys-and-reads.md) | Six faults in the fixes of backups, keys, placing and the libvirt hook, and what held. |
