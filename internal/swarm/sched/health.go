@@ -1,6 +1,7 @@
 package sched
 
 import (
+	"slices"
 	"time"
 
 	"swarmboot/internal/image/piece"
@@ -73,15 +74,22 @@ func (s *Scheduler) strike(p *peer, strikes int) {
 }
 
 // probationEnds is when a suspect is next pinged. One that keeps relapsing holds reads up each time that it is trusted,
-// so its probation doubles. A read that has nobody else to ask does not wait for that.
+// so its probation doubles. A read that has nobody else to ask, or no other origin, does not wait for that.
 func (s *Scheduler) probationEnds(p *peer) time.Duration {
 	wait := doubled(2*prompt, p.relapses, keepAlive)
-	if s.stranded {
+	if s.stranded || p.origin && s.originsFail() {
 		wait = min(wait, prompt+s.slack)
 	} else if p.trial.at != 0 {
 		wait = max(wait, prefetchHedgeDelay)
 	}
 	return max(p.suspectedAt, p.pingedAt, p.trial.at) + wait
+}
+
+// originsFail reports that an origin owes a guest a piece, and that none is trusted. The read is not stranded while a relay seems
+// to be at work on it, and that relay has no guest of its own to be stranded.
+func (s *Scheduler) originsFail() bool {
+	owes := func(p *peer) bool { return p.owesSince != 0 }
+	return slices.ContainsFunc(s.peers.origins, owes) && !slices.ContainsFunc(s.peers.origins, s.trusted)
 }
 
 // judgePiece takes a piece that p has just delivered, whose request left at askedAt. Nothing else clears a suspect.
