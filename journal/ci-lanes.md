@@ -86,3 +86,21 @@ Each took under 3 minutes.
 | N601, which wants 500 reads | 658, 660 and 786 reads |
 
 The lane `sometimes` runs the scripts of open bugs that do not always show, in about as long. It fails only if one can no longer be set up.
+
+## The first whole runs of 0.7.0's six lanes
+
+[The lanes were regrouped](one-harness.md), and the daemons' tests [moved to a virtual clock](virtual-clock.md). These runs shared all 32 cores with other tests and builds, at load averages of 40 to 165.
+
+| Run | `lint` | `unit` | `system` | `timed` | `faults` | `farms` |
+|---|---|---|---|---|---|---|
+| First | Failed: one file was not formatted | 22:48 | 19:26 | 8:28 | 2:57 | Failed: N2803 |
+| Second | 2:57 | Failed: N2980 | 18:02 | 8:22 | 2:28 | Failed: probably N2970 |
+
+Each of the three that came by chance had a cause outside the test that met it:
+
+- [N2803](testing/restores.md) was the product's. A lookup that ran out of time dropped the reason that the other origin had given.
+- [N2980](bugs/N2980-race-detector-crashes-in-a-bubble.md) was in Go's runtime, and came with the virtual clock.
+- The history check had six reads of 3.6 s while the origins were cut in turn. The search for them found [N2970](bugs/N2970-read-sits-out-origins-probation.md), a late read that 0.6.0 has too, but did not repeat that very failure.
+  The machine was so starved that making and healing a cut took up to 3 s. On such a machine the history check can still fail by X27, since it holds real processes to the real 2 s.
+
+N2235, the silent guest, did not show in either run, and is still unexplained.
