@@ -113,7 +113,7 @@ func TestCommitRefusesADiskWhoseFileEndedWithAKilledJob(t *testing.T) {
 }
 
 // N2924: the node knew only of the files that this release had mounted.
-func TestCommitRefusesADiskWhoseFileOfTheLastReleaseDied(t *testing.T) {
+func TestHereCommitRefusesADiskWhoseFileOfTheLastReleaseDied(t *testing.T) {
 	for _, dies := range []bool{true, false} {
 		h := hostOf(t, rigtest.Release(t, "7247799c"))
 		h.attach("--file disk")

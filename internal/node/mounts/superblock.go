@@ -2,8 +2,10 @@ package mounts
 
 import "golang.org/x/sys/unix"
 
+const virtualDevices = "/sys/devices/virtual/"
+
 // superblocks has a folder for each FUSE file system that the kernel has in memory, named after its device. Any user can look there.
-const superblocks = "/sys/devices/virtual/bdi/"
+const superblocks = virtualDevices + "bdi/"
 
 // superblockOf tells a device's file system from later ones that get the same number. It is 0 if there is none, or /sys is hidden.
 func superblockOf(device string) uint64 {
@@ -12,8 +14,11 @@ func superblockOf(device string) uint64 {
 	return folder.Ino
 }
 
-// InSight reports whether this process can see the mount's end in /sys.
-func (m Mount) InSight() bool { return m.Superblock != 0 && superblockOf("") != 0 }
+// InSight reports whether this process can see the mount's end in /sys. It looks for the folder above superblocks,
+// since on a host with no disks that one goes with the last file.
+func (m Mount) InSight() bool {
+	return m.Superblock != 0 && unix.Access(virtualDevices, unix.F_OK) == nil
+}
 
 // Lasts reports whether the kernel may still have pages of the file. Only /sys can show that it has none.
 func (m Mount) Lasts() bool {
