@@ -40,7 +40,7 @@ func (h *hintIndex) update(disk vfs.FS, t *table) entries {
 			rows, _, err := readPackTable(disk, p.path) // what is not found is only compressed again
 			packs[number] = err == nil
 			for _, row := range rows {
-				added = append(added, entry{row.hint, location{number, row.place.offset, row.place.size}})
+				added = append(added, entry{row.hint, location{number, row.place.offset, row.place.size}, row.number})
 			}
 		}
 	}
@@ -90,10 +90,11 @@ type Found struct {
 
 // A nominee is a row whose hint matches.
 type nominee struct {
-	asked int      // which content
-	place location // of the row
-	row   packRow  // zero if it is unreadable
-	sum   key      // zero if the piece is to be read
+	asked  int      // which content
+	place  location // of the row
+	number uint32   // of the row
+	row    packRow  // zero if it is unreadable
+	sum    key      // zero if the piece is to be read
 }
 
 // Find reads from the device the pieces that may have each content, until one does.
@@ -111,7 +112,7 @@ func (f *Finder) find(contents []Content, byAttestation bool) []Found {
 	for round := make([]nominee, 0, len(contents)); ; round = round[:0] {
 		for i, rows := range untried {
 			if len(rows) > 0 && !finds[i].Held {
-				round, untried[i] = append(round, nominee{asked: i, place: rows[0].location}), rows[1:]
+				round, untried[i] = append(round, nominee{asked: i, place: rows[0].location, number: rows[0].row}), rows[1:]
 			}
 		}
 		if len(round) == 0 {
@@ -169,7 +170,7 @@ func (f *Finder) check(round []nominee, contents []Content, finds []Found) {
 	var copies entries
 	for i, known := range f.table.entries.findEach(len(round), func(i int) key { return keyOf(round[i].row.name) }) {
 		n := &round[i]
-		if e := (entry{keyOf(n.row.name), location{n.place.pack, n.row.offset, n.row.size}}); slices.Contains(known, e) {
+		if e := (entry{keyOf(n.row.name), location{n.place.pack, n.row.offset, n.row.size}, n.number}); slices.Contains(known, e) {
 			attested := n.sum != key{} && n.row.attestation == attestationOf(n.row.name, sumOf(e.key, n.sum), contents[n.asked]) &&
 				f.store.anySound(entries{e})
 			finds[n.asked] = Found{piece.Ref{Name: n.row.name, Size: n.row.size}, attested}

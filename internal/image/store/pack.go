@@ -34,7 +34,8 @@ type packRow struct {
 	offset, size uint32
 	attestation  key // see attestationOf; zero in version 1
 
-	place place // where the row itself was read from
+	number uint32 // counts the implausible rows before it too
+	place  place  // where the row itself was read from
 }
 
 // A place is a range of a pack.
@@ -106,6 +107,7 @@ func readTable(file vfs.File, path string) ([]packRow, int64, error) {
 	rows := make([]packRow, 0, count)
 	for at := int64(0); at < count*width; at += width {
 		row := parseRow(data[at:], place{uint32(dataBytes + at), uint32(width)})
+		row.number = uint32(at / width)
 		if row.size > 0 && row.size <= piece.MaxStored && int64(row.offset)+int64(row.size) <= dataBytes {
 			rows = append(rows, row)
 		}

@@ -189,12 +189,7 @@ func (s *Store) lacks(t *table, refs []piece.Ref) []bool {
 	return lacks
 }
 
-func (s *Store) anySound(copies entries) bool {
-	return slices.ContainsFunc(copies, func(e entry) bool {
-		_, bad := s.bad.Load(e.location)
-		return !bad
-	})
-}
+func (s *Store) anySound(copies entries) bool { return slices.ContainsFunc(copies, s.seemsSound) }
 
 // readFrom returns the first good copy of a piece, reusing buf if it is large enough.
 func (s *Store) readFrom(t *table, name piece.Name, buf []byte) ([]byte, error) {

@@ -33,10 +33,11 @@ func (k *key) compare(other *key) int {
 // A location is one copy of a piece.
 type location struct{ pack, offset, size uint32 }
 
-// An entry takes 28 bytes and holds no pointer.
+// An entry takes 32 bytes and holds no pointer.
 type entry struct {
 	key key
 	location
+	row uint32 // its place in the pack's table
 }
 
 // entries are sorted by key. A piece stored twice has two.
@@ -289,7 +290,7 @@ func (s *Store) addPack(t *table, name string) entries {
 func (p *pack) entries(rows []packRow) entries {
 	es := make(entries, len(rows))
 	for i, row := range rows {
-		es[i] = entry{keyOf(row.name), location{p.number, row.offset, row.size}}
+		es[i] = entry{keyOf(row.name), location{p.number, row.offset, row.size}, row.number}
 	}
 	return es
 }
