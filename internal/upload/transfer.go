@@ -38,6 +38,7 @@ type transfer struct {
 	id         string                    // begins the leases' IDs
 	streams    []*originclient.Stream    // one for each origin, and then the relays
 	relays     chan *originclient.Stream // those not being written to; nil if the origins pass nothing on
+	route      *route                    // says when to use them
 	sending    sync.WaitGroup            // batches
 	free       chan *batch
 	sent       atomic.Int64
@@ -61,10 +62,10 @@ func (b *batch) add(name piece.Name, stored []byte, content store.Content) {
 }
 
 // startTransfer starts a transfer, after waiting for any gc to end. Until it is closed, gc spares its pieces.
-// With relay, a piece that all origins lack goes to one, which passes it on. See journal/skimming.md.
+// With relay, a piece that all origins lack may go to one, which passes it on.
 func startTransfer(ctx context.Context, q originclient.Quorum, options Options, relay bool) (*transfer, error) {
 	u := &transfer{dropouts: dropouts{quorum: q, least: options.Least, dropped: map[string]bool{}, ends: map[string][]context.CancelFunc{}},
-		origins: q.Origins(), filling: &batch{}, batchBytes: batchBytes, free: make(chan *batch, offers+1)}
+		origins: q.Origins(), route: newRoute(), filling: &batch{}, batchBytes: batchBytes, free: make(chan *batch, offers+1)}
 	for range offers {
 		u.free <- &batch{}
 	}
@@ -170,6 +171,9 @@ func (u *transfer) flush() {
 		}
 		u.free <- &batch{b.contents[:0], b.names[:0], b.frames[:0], b.data[:0]}
 	})
+	if len(u.free) == 0 {
+		u.route.waited()
+	}
 	u.filling = <-u.free
 }
 
@@ -179,14 +183,18 @@ func (u *transfer) send(b *batch) error {
 	if err != nil {
 		return err
 	}
-	allLack := make([]bool, len(b.names))
+	allLack, newBytes := make([]bool, len(b.names)), 0
 	for i := range allLack {
 		allLack[i] = !slices.ContainsFunc(lacks, func(lacks []bool) bool { return lacks != nil && !lacks[i] })
-		if !allLack[i] && !b.contents[i].IsIn(b.frames[i][originapi.PieceHeader:]) { // some origin will not see this one
+		if allLack[i] {
+			newBytes += len(b.frames[i])
+		} else if !b.contents[i].IsIn(b.frames[i][originapi.PieceHeader:]) { // some origin will not see this one
 			return store.ErrMiscoded
 		}
 	}
-	relayed := func(i int) bool { return u.relays != nil && allLack[i] }
+	relay := u.relays != nil && u.route.relays()
+	relayed := func(i int) bool { return relay && allLack[i] }
+	defer u.route.passed(newBytes)
 	var writing sync.WaitGroup
 	defer writing.Wait()
 	for o := range u.origins {
@@ -194,7 +202,7 @@ func (u *transfer) send(b *batch) error {
 			u.write(u.streams[o], b, func(i int) bool { return lacks[o] != nil && lacks[o][i] && !relayed(i) })
 		})
 	}
-	if u.relays != nil {
+	if relay {
 		s := <-u.relays // whichever is free, so that a faster link takes more
 		u.write(s, b, relayed)
 		u.relays <- s
