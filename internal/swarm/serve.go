@@ -1,11 +1,13 @@
 package swarm
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"net"
 	"time"
 
+	"swarmboot/internal/image/piece"
 	"swarmboot/internal/swarm/link"
 	"swarmboot/internal/swarm/wire"
 )
@@ -38,3 +40,13 @@ func (h handler) Received(c *link.Client, m *wire.Message) {
 }
 
 func (h handler) Closed(c *link.Client) { h.locked(func() { h.sched.ClientGone(c) }) }
+
+// outlastStall gives a peer's prefetch a second try at the cache, which waits for a stalled disk. A refusal would have the piece
+// fetched again from further up its route, and that is worth while only for a guest that waits.
+func (s *Swarm) outlastStall(_ context.Context, name piece.Name, urgency piece.Urgency) []byte {
+	if urgency == piece.Demand {
+		return nil
+	}
+	data, _ := s.cache.Await(name, nil)
+	return data
+}

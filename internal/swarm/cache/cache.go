@@ -73,12 +73,12 @@ type Stats struct {
 	Evicted     int64 `json:"evicted"`      // pieces removed to make room
 	Dropped     int64 `json:"dropped"`      // pieces that left a full write buffer unwritten
 	WriteErrors int64 `json:"write_errors"` // failed writes and syncs
-	SlowReads   int64 `json:"slow_reads"`   // reads given up on
+	SlowReads   int64 `json:"slow_reads"`   // reads that overran their timeout
 }
 
 // Cache is safe for concurrent use.
 //
-// Only Get, TryGet, Recheck, Room and Close may wait for the disk. The writer alone creates, extends and deletes segments, the syncer
+// Only Get, TryGet, Await, Recheck, Room and Close may wait for the disk. The writer alone creates, extends and deletes segments, the syncer
 // makes them durable, and the reporter says so. A segment can be closed under a read, which then misses.
 type Cache struct {
 	config  Config
@@ -104,7 +104,8 @@ type Cache struct {
 	writing   int64                   // bytes that have left the buffer, and are not yet on disk
 	news      map[piece.Name]struct{} // durable, and not yet reported
 	clock     uint64                  // bytes ever written: pieces age only as others arrive
-	overdue   int                     // reads given up on that have not yet returned
+	overdue   int                     // reads that have overrun their timeout, and not yet returned
+	stalledAt time.Time               // when the first of them did so, or one last returned
 	refusal   error                   // of the last write
 	progress  progress
 	watches   map[*Watch]struct{}
@@ -187,14 +188,19 @@ func (c *Cache) Close() error {
 }
 
 // Has reports, from memory, whether Get is likely to succeed.
-func (c *Cache) Has(name piece.Name) bool {
+func (c *Cache) Has(name piece.Name) bool { return c.has(name, briefly) }
+
+// Holds reports, from memory, whether Await is likely to succeed.
+func (c *Cache) Holds(name piece.Name) bool { return c.has(name, patiently) }
+
+func (c *Cache) has(name piece.Name, wait waiting) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.inMemory(name) != nil {
 		return true
 	}
 	e, _ := c.onDisk(name)
-	return e != nil && c.overdue == 0
+	return e != nil && c.answers(wait)
 }
 
 // Durable lists at most limit pieces that may be advertised, the newest segment's newest first.

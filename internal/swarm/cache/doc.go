@@ -24,7 +24,8 @@
 //   - A segment whose sync has failed is discarded. The kernel may have dropped its pages, and a second sync would not report that.
 //   - Put never waits for the disk. When the disk falls behind, [Cache.Congested] asks prefetch to pause, and then pieces are dropped.
 //   - A read that overruns its timeout is abandoned, and no other Get goes to the disk until it has returned.
-//     So a hung disk holds a bounded number of threads and buffers.
+//     So a hung disk holds a bounded number of threads and buffers. Only [Cache.Await] waits on, for 2 s, so that a short stall
+//     does not send peers' prefetch to the origins.
 //   - The writer makes room before each write, so the files stay within Config.Limit and the index within Config.MaxPieces.
 //     If it cannot durably delete a segment, it writes nothing more until it can.
 //   - The cache leaves a reserve of its disk free, and gives up segments when a guest's write finds the disk full: see [Precedence].

@@ -10,19 +10,32 @@ import (
 const (
 	readTimeout  = 200 * time.Millisecond // half of a read's deadline, so that a peer can still bring the piece in time
 	timeoutTicks = 8                      // in which that time is counted
+	hungAfter    = 10 * readTimeout       // a read that is overdue for this long is behind no mere queue of writes
 	maxReaders   = 32                     // bounds the threads and buffers that a hung disk can hold
 	// A wait for a processor is no fault of the disk. It counts as often as it does in the scheduler's timeout.
 	starvedWeight = 16
 )
 
+// waiting is how long a reader waits for the device.
+type waiting int
+
+const (
+	notAtAll waiting = iota
+	briefly
+	patiently
+)
+
 // Get returns a piece's checked bytes, in buf or in a shared slice that must not be changed.
 // Damage is a miss, and so is a disk that takes 200 ms.
-func (c *Cache) Get(name piece.Name, buf []byte) ([]byte, bool) { return c.get(name, buf, true) }
+func (c *Cache) Get(name piece.Name, buf []byte) ([]byte, bool) { return c.get(name, buf, briefly) }
+
+// Await is Get for a reader that is in no hurry. It outlasts a stall of the disk, and misses only once that has taken 2 s.
+func (c *Cache) Await(name piece.Name, buf []byte) ([]byte, bool) { return c.get(name, buf, patiently) }
 
 // TryGet is Get, but misses if the piece is not in the kernel's memory.
-func (c *Cache) TryGet(name piece.Name, buf []byte) ([]byte, bool) { return c.get(name, buf, false) }
+func (c *Cache) TryGet(name piece.Name, buf []byte) ([]byte, bool) { return c.get(name, buf, notAtAll) }
 
-func (c *Cache) get(name piece.Name, buf []byte, wait bool) ([]byte, bool) {
+func (c *Cache) get(name piece.Name, buf []byte, wait waiting) ([]byte, bool) {
 	c.mu.Lock()
 	if e, _ := c.onDisk(name); e != nil {
 		e.used = tickOf(c.clock)
@@ -75,7 +88,7 @@ func (c *Cache) Recheck(name piece.Name) {
 			c.remove(e, &c.stats.Damaged)
 		}
 	} else if written {
-		if stored := c.readWithTimeout(e, true); stored != nil {
+		if stored := c.readWithTimeout(e, briefly); stored != nil {
 			e.summed = false
 			c.check(e, stored)
 		}
@@ -127,53 +140,72 @@ func (c *Cache) read(e found, wait bool) []byte {
 // readWithTimeout returns e's unchecked bytes, or nil if the disk fails or is too slow.
 // The read has a goroutine and a buffer of its own, because it may finish long after the caller has left.
 // That holds also if it is not to wait: the kernel may start to read ahead, and sleep on the device's queue.
-func (c *Cache) readWithTimeout(e found, wait bool) []byte {
+func (c *Cache) readWithTimeout(e found, wait waiting) []byte {
 	c.mu.Lock()
-	stalled := c.overdue > 0
+	answers := c.answers(wait)
 	c.mu.Unlock()
-	if stalled || !wait && len(c.readers) == maxReaders {
+	if !answers || wait == notAtAll && len(c.readers) == maxReaders {
 		return nil
 	}
 	// A ticker drops the ticks that nobody was there to take, so a pause of the node counts as one, however long it was.
-	tick, left := time.NewTicker((readTimeout+starvedWeight*c.config.Starvation())/timeoutTicks), timeoutTicks
+	tick, ticks, limit := time.NewTicker((readTimeout+starvedWeight*c.config.Starvation())/timeoutTicks), 0, timeoutTicks
 	defer tick.Stop()
+	if wait == patiently {
+		limit *= int(hungAfter / readTimeout)
+	}
 	for admitted := false; !admitted; {
 		select {
 		case c.readers <- struct{}{}:
 			admitted = true
 		case <-tick.C:
-			left--
-			if left == 0 {
+			ticks++
+			if ticks == limit {
 				return nil
 			}
 		}
 	}
 	result := make(chan []byte, 1)
-	abandoned := false // guarded by c.mu
+	overdue := false // guarded by c.mu
 	go func() {
-		stored := c.read(e, wait)
+		stored := c.read(e, wait != notAtAll)
 		<-c.readers
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if abandoned {
-			c.overdue--
+		if overdue {
+			c.overdue, c.stalledAt = c.overdue-1, time.Now()
 		}
 		result <- stored
 	}()
-	for ; left > 0; left-- {
+	for ticks < limit {
 		select {
 		case stored := <-result:
 			return stored
 		case <-tick.C:
+			ticks++
 		}
+		c.mu.Lock()
+		if ticks >= timeoutTicks && !overdue && len(result) == 0 {
+			overdue = true
+			c.noteOverdue()
+		}
+		c.mu.Unlock()
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	if len(result) > 0 {
 		return <-result
 	}
-	abandoned = true
+	return nil
+}
+
+// noteOverdue needs c.mu.
+func (c *Cache) noteOverdue() {
+	if c.overdue == 0 {
+		c.stalledAt = time.Now()
+	}
 	c.overdue++
 	c.stats.SlowReads++
-	return nil
+}
+
+// answers reports whether the disk is worth that much waiting. It needs c.mu.
+func (c *Cache) answers(wait waiting) bool {
+	return c.overdue == 0 || wait == patiently && time.Since(c.stalledAt) < hungAfter
 }
