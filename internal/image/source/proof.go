@@ -104,6 +104,9 @@ func (in *Input) provenFile(ctx context.Context, file *os.File, sum *checksum) (
 	}
 	in.require(watch.unchanged) // first too, since it is quick
 	in.require(func() error {
+		if watch.neverHadWriter() {
+			return nil
+		}
 		watch.awaitStillness(ctx)
 		return first.repeat(ctx)
 	})
@@ -137,16 +140,17 @@ func (w *watch) awaitStillness(ctx context.Context) {
 
 // fileSystems says what each file system can be trusted with. One that is not listed is trusted with nothing.
 var fileSystems = map[int64]struct {
-	local            bool // Every write passes through this kernel, so its page cache is never stale.
-	stampsEveryWrite bool // The first store through a new shared mapping moves the times too.
-	clones           bool // Files can share blocks, and FIEMAP gives each block one address.
-	needsDelegation  bool // It refuses a file lease unless its server has granted one, so a refusal proves no writer.
+	local              bool // Every write passes through this kernel, so its page cache is never stale.
+	stampsEveryWrite   bool // The first store through a new shared mapping moves the times too.
+	reportsEveryWriter bool // It may not, but file leases and inotify see every descriptor and mapping that can write.
+	clones             bool // Files can share blocks, and FIEMAP gives each block one address.
+	needsDelegation    bool // It refuses a file lease unless its server has granted one, so a refusal proves no writer.
 }{
 	unix.EXT4_SUPER_MAGIC:      {local: true, stampsEveryWrite: true},
 	unix.XFS_SUPER_MAGIC:       {local: true, stampsEveryWrite: true, clones: true},
 	unix.BTRFS_SUPER_MAGIC:     {local: true, stampsEveryWrite: true, clones: true},
 	unix.F2FS_SUPER_MAGIC:      {local: true, stampsEveryWrite: true},
-	unix.TMPFS_MAGIC:           {local: true},
+	unix.TMPFS_MAGIC:           {local: true, reportsEveryWriter: true},
 	unix.OVERLAYFS_SUPER_MAGIC: {local: true}, // Its file leases miss mappings, which hold only the file underneath.
 	zfsMagic:                   {local: true},
 	unix.NFS_SUPER_MAGIC:       {needsDelegation: true},

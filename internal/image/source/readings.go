@@ -38,7 +38,7 @@ type reading struct {
 	size   int64 // of the whole file
 	direct bool  // The file may be open with O_DIRECT, which needs aligned buffers.
 
-	// data has the ranges that were not holes when the reading began, in order and in whole blocks.
+	// data covers all that was not holes when the reading began, in order and in whole blocks.
 	// The reading has taken every other block for zeros.
 	data []dataRange
 	seed uint64
@@ -59,15 +59,22 @@ func (in *Input) beginReading(raw *rawFile, w *watch) (*reading, error) {
 		}
 	}
 	for at := raw.seekData(0); at < r.size; at = raw.seekData(at) {
-		end := r.size
-		if hole, err := raw.file.Seek(at, unix.SEEK_HOLE); err == nil && !raw.device {
-			end = min(end, max(hole, at+1))
-		}
 		at -= at % sumBytes
+		end := r.endOfData(at)
 		found := dataRange{at, make([]atomic.Uint64, (end-at+sumBytes-1)/sumBytes)}
 		r.data, at = append(r.data, found), found.end()
 	}
 	return r, nil
+}
+
+// endOfData returns the start of a block in a hole, or the file's end. It probes with growing steps, and so may pass over a short
+// hole, which is then read. Asking for the next hole would have tmpfs visit every page, for a second in 30 GB, before any core can start.
+func (r *reading) endOfData(at int64) int64 {
+	const longestStep = 8 << 20
+	for step := int64(sumBytes); at < r.size && r.raw.seekData(at) < at+sumBytes; step = min(2*step, longestStep) {
+		at += step
+	}
+	return min(at, r.size)
 }
 
 // getPastCaches opens the file anew, which makes a network file system ask its server, and drops the cached pages of

@@ -29,6 +29,7 @@ type watch struct {
 	before     stamp
 	grace      time.Duration // how long a writer gets to go
 	noWriter   bool          // The kernel has said that nobody has the file open for writing.
+	reports    *os.File      // of inotify, which tells of each writer who leaves; nil unless the proof uses one
 
 	behind  *watch           // of a loop device's file
 	deleted *unix.LoopInfo64 // names that file, if it is deleted
@@ -56,6 +57,7 @@ func (in *Input) startWatch(w *watch) (err error) {
 		var stat unix.Statfs_t
 		_ = unix.Fstatfs(int(w.file.Fd()), &stat) // An unknown file system is trusted with nothing.
 		w.fileSystem = stat.Type
+		in.listenForWriters(w)
 	}
 	w.before, err = stampOf(w.file)
 	if err != nil {
