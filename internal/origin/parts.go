@@ -23,12 +23,15 @@ import (
 // assemble follows the opening of the store and the log.
 func (o *Origin) assemble(config Config) {
 	o.pieceServer = pieceserver.New(pieceserver.Config{
-		Read: func(name piece.Name) ([]byte, error) { return o.guests.ReadForHost(o.replica.Read, name) },
+		Read: func(name piece.Name) ([]byte, error) {
+			defer o.guests.TimeRead()()
+			return o.replica.Read(name)
+		},
 		Pull: func(ctx context.Context, name piece.Name, urgency piece.Urgency) []byte {
 			return o.uploads.Pull(ctx, name, urgency)
 		},
 		Promote: func(name piece.Name) { o.uploads.PromotePulls(name) },
-		TryRead: o.store.TryRead, Direct: o.store, Site: config.Site, Log: o.log,
+		TryRead: o.store.TryRead, Direct: timedStore{o.store, o}, Site: config.Site, Log: o.log,
 	})
 	o.guests, o.watcher = precedence.New(o.pieceServer), dashboard.New(o)
 	o.announcer = announce.New(announce.Config{
@@ -65,10 +68,22 @@ func (o *Origin) ingestConfig() ingest.Config {
 	}
 }
 
+// timedStore shows the reads that bypass the page cache to package precedence.
+type timedStore struct {
+	*store.Store
+	o *Origin
+}
+
+func (s timedStore) ReadDirect(name piece.Name, buf []byte) ([]byte, bool) {
+	defer s.o.guests.TimeRead()()
+	return s.Store.ReadDirect(name, buf)
+}
+
 // asMember is the origin's part in the log. Each package's Member names the methods that it may use.
 type asMember struct{ o *Origin }
 
 func (m asMember) Status() raftlog.Status            { return m.o.farm.Status() }
+func (m asMember) Self() string                      { return m.o.farm.Status().Self }
 func (m asMember) Pending() [][]byte                 { return m.o.farm.Pending() }
 func (m asMember) Confirm(ctx context.Context) error { return m.o.confirm(ctx) }
 func (m asMember) Report(ctx context.Context) error  { return m.o.report(ctx) }

@@ -49,6 +49,7 @@ func (o *Origin) routes() http.Handler {
 	route(originapi.PathFind, o.uploads.FindContents, adders...)
 	route(originapi.PathFindUnread, o.uploads.FindContents, adders...)
 	route(originapi.PathReadAhead, serve.Answer(o.uploads.ReadAhead), adders...)
+	route(originapi.PathReadings, o.uploads.GiveReadings, keys.Origin)
 	route(originapi.PathOffer, serve.Answer(o.uploads.Offer), adders...)
 	route(originapi.PathUpload, o.uploads.Upload, keys.Publisher, keys.Contributor, keys.Origin)
 	route(originapi.PathRelay, o.uploads.Relay, adders...)

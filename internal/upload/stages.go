@@ -97,38 +97,54 @@ func (u *Upload) prepare(r store.Record) error {
 	}
 	if u.lending {
 		return u.ready(r, originapi.Indexed)
-	} else if err := u.deliver(r, originapi.Whole); err != nil {
+	} else if err := u.finishSending(); err != nil {
 		return err
 	}
-	return u.awaitFirstRereader(r)
+	awaitRereading := u.dealRereading(r)
+	if err := u.ready(r, originapi.Whole); err != nil {
+		return err
+	}
+	return awaitRereading()
 }
 
-// awaitFirstRereader returns once one origin has a sound copy of every piece, from which the others can mend theirs. They read on.
-func (u *Upload) awaitFirstRereader(r store.Record) (failures error) {
+// dealRereading has the origins share the rereading. await returns once one of them knows that each piece has a sound copy on
+// some origin, from which the others can mend theirs. The word of an origin that is dropped by then does not count.
+func (u *Upload) dealRereading(r store.Record) (await func() error) {
+	type verdict struct {
+		origin string
+		err    error
+	}
 	origins := u.remaining().Origins()
-	verdicts := make(chan error, len(origins))
+	verdicts := make(chan verdict, len(origins))
 	for _, origin := range origins {
-		u.background.Go(func() { verdicts <- u.lease(origin).Ready(u.dealWith(u.ctx, origin), r, originapi.Sound) })
+		u.background.Go(func() { verdicts <- verdict{origin, u.lease(origin).ReadyDealt(u.dealWith(u.ctx, origin), r)} })
 	}
-	for range origins {
-		err := <-verdicts
-		if err == nil {
-			return nil
+	return func() (failures error) {
+		for range origins {
+			v := <-verdicts
+			if v.err == nil && u.remaining().Has(v.origin) {
+				return nil
+			}
+			failures = errors.Join(failures, v.err)
 		}
-		failures = errors.Join(failures, err)
+		return cmp.Or(context.Cause(u.ctx), repairable(failures))
 	}
-	return cmp.Or(context.Cause(u.ctx), repairable(failures))
 }
 
 // deliver ends the sending of pieces, and has the origins check the result.
 func (u *Upload) deliver(r store.Record, extent originapi.Extent) error {
-	if u.early != nil {
-		<-u.early.drained
-	}
-	if err := u.complete(); err != nil {
+	if err := u.finishSending(); err != nil {
 		return err
 	}
 	return u.ready(r, extent)
+}
+
+// finishSending returns once the origins hold every piece durably.
+func (u *Upload) finishSending() error {
+	if u.early != nil {
+		<-u.early.drained
+	}
+	return u.complete()
 }
 
 // ready fails unless each origin that the upload needs has the image to an extent.

@@ -25,7 +25,7 @@ type Options struct {
 
 	// Name is the image's. Only the next two need it.
 	Name string
-	// RereadLater has the origins read the pieces that they hold only at the end, and binds a new name once the first has done so.
+	// RereadLater has the origins read the pieces that they hold in the background, and binds a new name once each piece has been read by one.
 	// If a piece proves damaged on all of them, Finish fails with store.ErrIncomplete, and another upload must bring it.
 	// An early upload has them read as it finds them.
 	RereadLater bool
@@ -142,7 +142,7 @@ func (u *Upload) ReadAhead(digest piece.Name) {
 		if u.early != nil {
 			u.baseCheck.Go(func() error { return u.lease(origin).Ready(u.dealWith(u.ctx, origin), base, originapi.Sound) })
 		} else {
-			u.background.Go(func() { _ = u.lease(origin).ReadAhead(u.ctx, digest) }) // Finish meets any failure
+			u.background.Go(func() { _ = u.lease(origin).ReadAhead(u.ctx, digest, u.staged) }) // Finish meets any failure
 		}
 	}
 }

@@ -190,9 +190,13 @@ func (f *Finder) check(round []nominee, contents []Content, finds []Found) {
 		found.Held = name == row.name && decodesTo(stored, c)
 		return keyOf(name) == copies[i].key
 	})
+	read := rowSet{}
 	for i, is := range sound {
-		f.proof.flag(copies[i].key).CompareAndSwap(false, is)
+		if is {
+			read.add(copies[i].pack, copies[i].row)
+		}
 	}
+	f.store.rereader.change(func() { f.store.rereader.credit(f.proof, read) })
 }
 
 func decodesTo(stored []byte, c Content) bool {

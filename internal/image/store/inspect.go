@@ -164,11 +164,13 @@ func listed(p *pack, direct vfs.File) (func(entry) bool, error) {
 	}
 	now := p.entries(rows)
 	if now.sum() == p.sum {
-		return func(entry) bool { return true }, nil
+		return everyRow, nil
 	}
 	now = now.sorted()
 	return func(e entry) bool { return slices.Contains(now.find(e.key), e) }, nil
 }
+
+func everyRow(entry) bool { return true }
 
 func (at location) end() int64 { return int64(at.offset) + int64(at.size) }
 

@@ -8,9 +8,6 @@ import (
 	"swarmboot/internal/image/piece"
 )
 
-// rereadBatch pieces fill about a pack. Smaller batches would read many windows twice.
-const rereadBatch = 4096
-
 // A Lease lets a publish rely on stored pieces while this Store is collected. It is safe for concurrent use.
 //
 // A collection spares all that an open lease has been asked about, and a lease answers nothing during one.
@@ -20,13 +17,13 @@ type Lease struct {
 	Proof *Proof
 
 	store  *Store
-	finder *Finder // guarded by store.collecting
+	finder *Finder  // guarded by store.collecting
+	unread *backlog // what FindUnread has counted as held, for Reread
+	leave  func()   // ends the Proof's share in others' readings
 
-	mu      sync.Mutex
-	pieces  map[key]struct{}
-	images  []piece.Name
-	unread  []key         // that FindUnread has counted as held, and Reread has yet to take
-	batched chan struct{} // has a token once they make a batch
+	mu     sync.Mutex
+	pieces map[key]struct{}
+	images []piece.Name
 }
 
 // NewLease waits for any collection to end, and deletes what killed writers left behind.
@@ -36,13 +33,16 @@ func (s *Store) NewLease(ctx context.Context) (*Lease, error) {
 		return nil, err
 	}
 	defer finder.Close()
-	l := &Lease{Proof: finder.proof, store: s, finder: finder, pieces: map[key]struct{}{}, batched: make(chan struct{}, 1)}
+	l := &Lease{Proof: finder.proof, store: s, finder: finder, pieces: map[key]struct{}{}, unread: newBacklog(), leave: s.rereader.enrol(finder.proof)}
 	s.leases.Store(l, nil)
 	return l, nil
 }
 
 // Close leaves the pieces to the next collection.
-func (l *Lease) Close() { l.store.leases.Delete(l) }
+func (l *Lease) Close() {
+	l.store.leases.Delete(l)
+	l.leave()
+}
 
 // Find is a Finder's. The pieces that are held stay.
 func (l *Lease) Find(contents ...Content) []Found { return l.find(contents, false) }
@@ -57,38 +57,17 @@ func (l *Lease) find(contents []Content, byAttestation bool) []Found {
 	finds := l.finder.find(contents, byAttestation)
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	var unread []key
 	for _, found := range finds {
 		if found.Held {
 			l.pieces[keyOf(found.Ref.Name)] = struct{}{}
 		}
 		if found.Held && byAttestation {
-			l.unread = append(l.unread, keyOf(found.Ref.Name))
+			unread = append(unread, keyOf(found.Ref.Name))
 		}
 	}
-	if len(l.unread) >= rereadBatch && len(l.batched) == 0 {
-		l.batched <- struct{}{}
-	}
+	l.unread.add(unread)
 	return finds
-}
-
-// Reread gives the Proof a head start on what FindUnread finds, until ctx ends. No answer waits for it.
-func (l *Lease) Reread(ctx context.Context) {
-	for {
-		select {
-		case <-l.batched:
-		case <-ctx.Done():
-			return
-		}
-		l.mu.Lock()
-		batch := l.unread
-		l.unread = nil
-		l.mu.Unlock()
-		_ = l.Proof.readPacks(ctx, func(want func(key)) { // the Proof's own reading meets any failure
-			for _, k := range batch {
-				want(k)
-			}
-		})
-	}
 }
 
 // Lacks is a Store's. The pieces stay, also those that are added later.

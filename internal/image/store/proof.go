@@ -2,28 +2,35 @@ package store
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"swarmboot/internal/image/piece"
-	"swarmboot/internal/platform/longlock"
 )
 
-// proofReaders keep a device busy, and a host's read that comes between waits for no more than that many windows.
-const proofReaders = 4
-
-// A Proof reads images from the device. A piece that several share is read once. It is safe for concurrent use.
+// A Proof knows which copies have been read from the device since it began, and has the store's rereader read more.
+// It is safe for concurrent use.
 type Proof struct {
-	// Yield, if it is set before the Proof's first use, is called before each read and may delay it.
-	Yield func(context.Context)
+	// Yield, if it is set before the Proof's first use, is called before each read that the Proof asks for, and may delay it.
+	Yield func(ctx context.Context, urgent bool)
 
-	inspection *inspection
-	sound      []atomic.Bool // parallels the inspection's entries; set on a piece's first
-	bytes      atomic.Int64
-	reading    longlock.Mutex // held while packs are read
+	store *Store
+	began uint64          // on the rereader's clock
+	old   map[string]bool // the names of the packs that the store had then
+	bytes atomic.Int64
+
+	// The rereader's lock guards the rest.
+	sound   rowSet
+	seat    Seat
+	heard   map[*rowSet]bool // for each origin that is being heard, the copies of the pieces that it has read
+	tellers map[*teller]bool
+}
+
+// A demand says what a Proof must establish of some copies, and how soon.
+type demand struct {
+	newToo bool // even those that have been written since it began are read
+	urgent bool // jobs wait for it
+	dealt  bool // another origin's reading will do
 }
 
 // NewProof returns a Proof that has read nothing.
@@ -36,95 +43,106 @@ func (s *Store) NewProof() (*Proof, error) {
 }
 
 func (s *Store) proofOf(t *table) *Proof {
-	p := &Proof{inspection: s.inspect(t), sound: make([]atomic.Bool, len(t.entries))}
-	p.inspection.before = func(ctx context.Context, bytes int) error {
-		p.bytes.Add(int64(bytes))
-		if p.Yield != nil {
-			p.Yield(ctx)
-		}
-		return ctx.Err()
+	p := &Proof{store: s, began: s.rereader.clock.Add(1), old: make(map[string]bool, len(t.packs)),
+		sound: rowSet{}, heard: map[*rowSet]bool{}, tellers: map[*teller]bool{}}
+	for _, pack := range t.packs {
+		p.old[pack.name] = true
 	}
 	return p
 }
 
-// Bytes is about how much it has read.
+// Bytes is about how much has been read at its request.
 func (p *Proof) Bytes() int64 { return p.bytes.Load() }
 
 // Damaged lists an image's pages and pieces that have no sound copy, as far as the pages present tell.
 func (p *Proof) Damaged(ctx context.Context, r Record) ([]piece.Ref, error) {
-	return p.damaged(ctx, r, true)
+	return p.damaged(ctx, r, demand{newToo: true})
 }
 
 // DamagedOld is Damaged, but does not read the pieces that have been written since the Proof began.
 func (p *Proof) DamagedOld(ctx context.Context, r Record) ([]piece.Ref, error) {
-	return p.damaged(ctx, r, false)
+	return p.damaged(ctx, r, demand{})
 }
 
-func (p *Proof) damaged(ctx context.Context, r Record, newToo bool) ([]piece.Ref, error) {
-	s := p.inspection.Store
-	err := p.readPacks(ctx, func(want func(key)) {
-		_ = s.walk(ctx, r.Digest, r.Size, func(ref piece.Ref, _ bool) { want(keyOf(ref.Name)) }) // the second walk meets any failure
-	})
+// DamagedUrgently is DamagedOld for a release that jobs wait for. Other readings pause meanwhile.
+func (p *Proof) DamagedUrgently(ctx context.Context, r Record) ([]piece.Ref, error) {
+	return p.damaged(ctx, r, demand{urgent: true})
+}
+
+// DamagedDealt is DamagedUrgently, but does not read the pieces that another origin has, as far as Hear still says so at the end.
+func (p *Proof) DamagedDealt(ctx context.Context, r Record) ([]piece.Ref, error) {
+	return p.damaged(ctx, r, demand{urgent: true, dealt: true})
+}
+
+func (p *Proof) damaged(ctx context.Context, r Record, d demand) ([]piece.Ref, error) {
+	s := p.store
+	defer s.rereader.enrol(p)()
+	losses := s.losses.Load()
+	t, err := s.refresh()
 	if err != nil {
 		return nil, err
 	}
-	now, err := s.refresh()
+	used, err := s.uses(ctx, t, r.Digest, r.Size)
 	if err != nil {
+		return nil, err
+	}
+	allSound, err := p.read(ctx, t, used.rows, d)
+	if err != nil {
+		return nil, err
+	}
+	t, err = s.refresh()
+	if err != nil || allSound && len(used.lacking) == 0 && s.losses.Load() == losses {
 		return nil, err
 	}
 	return s.lacking(ctx, r, func(refs []piece.Ref) ([]piece.Ref, error) {
-		doubted := s.lacks(now, refs)
-		for i, ref := range refs {
-			sound := p.flag(keyOf(ref.Name))
-			doubted[i] = doubted[i] || sound == nil && newToo || sound != nil && !sound.Load()
+		doubted := make([]bool, len(refs))
+		err := t.lookUp(len(refs), func(i int) key { return keyOf(refs[i].Name) }, func(i int, copies entries) {
+			doubted[i] = !slices.ContainsFunc(copies, func(e entry) bool { return s.seemsSound(e) && p.covers(t, e, d) })
+		})
+		if err != nil {
+			return nil, err
 		}
 		return s.confirmLacking(ctx, chosen(refs, doubted)) // which tries every copy, also those that a repair or a gc has made
 	})
 }
 
-// readPacks reads one copy of each piece that list wants, if the store had it at the start. It goes pack by pack, since in an
-// image's order it would read many windows twice.
-func (p *Proof) readPacks(ctx context.Context, list func(want func(key))) error {
-	p.reading.Lock()
-	defer p.reading.Unlock()
-	all, unread := p.inspection.table.entries, map[uint32][]int{}
-	list(func(k key) {
-		if i, present := all.index(k); present && !p.sound[i].Load() {
-			unread[all[i].pack] = append(unread[all[i].pack], i)
+// read returns once each of some copies meets a demand, or has been found damaged. It changes rows.
+func (p *Proof) read(ctx context.Context, t *table, rows rowSet, d demand) (allSound bool, _ error) {
+	for number := range rows {
+		if p.hasWritten(t.packs[number], d) {
+			delete(rows, number)
 		}
-	})
-	readers, ctx := errgroup.WithContext(ctx)
-	readers.SetLimit(proofReaders)
-	for _, number := range slices.Sorted(maps.Keys(unread)) {
-		readers.Go(func() error { return p.readPack(ctx, p.inspection.table.packs[number], unread[number]) })
 	}
-	return readers.Wait()
+	for allSound = true; ; { // again, since an origin's word may have lapsed meanwhile
+		n := p.store.rereader.ask(ctx, p, t, rows, d)
+		if n == nil {
+			return allSound, ctx.Err()
+		} else if err := n.wait(); err != nil {
+			return false, err
+		}
+		rows, allSound = rows.without(n.unsound), allSound && len(n.unsound) == 0
+	}
 }
 
-// readPack takes the places of some of a pack's entries in the table.
-func (p *Proof) readPack(ctx context.Context, from *pack, places []int) error {
-	slices.Sort(places)
-	places = slices.Compact(places)
-	copies := make(entries, len(places))
-	for i, place := range places {
-		copies[i] = p.inspection.table.entries[place]
-	}
-	sums := p.inspection.readSums(from)
-	sound, err := p.inspection.checkWith(ctx, copies, func(i int, stored []byte) bool {
-		return sums[sumOf(copies[i].key, checksumOf(stored))] || keyOf(piece.Sum(stored)) == copies[i].key
-	})
-	for i, is := range sound {
-		p.sound[places[i]].CompareAndSwap(false, is)
-	}
-	return err
+// hasWritten reports whether a pack is so new that a demand spares it. One that was put back from a backup has an old name.
+func (p *Proof) hasWritten(pack *pack, d demand) bool { return !d.newToo && !p.old[pack.name] }
+
+// covers reports whether a copy meets a demand.
+func (p *Proof) covers(t *table, e entry, d demand) bool {
+	p.store.rereader.mu.Lock()
+	defer p.store.rereader.mu.Unlock()
+	return p.hasWritten(t.packs[e.pack], d) || slices.ContainsFunc(p.known(d), func(rows rowSet) bool { return rows.has(e.pack, e.row) })
 }
 
-// flag is nil for a piece that the store lacked at the start.
-func (p *Proof) flag(k key) *atomic.Bool {
-	if i, present := p.inspection.table.entries.index(k); present {
-		return &p.sound[i]
+// known lists the sets of copies that need no reading for a demand. It needs the rereader's lock.
+func (p *Proof) known(d demand) []rowSet {
+	sets := []rowSet{p.sound}
+	for rows := range p.heard {
+		if d.dealt {
+			sets = append(sets, *rows)
+		}
 	}
-	return nil
+	return sets
 }
 
 // Damaged is Missing after reading every piece of the image from the device.

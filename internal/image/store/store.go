@@ -69,6 +69,7 @@ type Store struct {
 	writers        sync.Map       // set of *Writer
 	hints          hintIndex
 	samples        samples
+	rereader       rereader
 
 	leases     sync.Map     // set of *Lease
 	collecting sync.RWMutex // shared: a lease is answering; exclusive: pieces are being deleted

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/subtle"
 	"os"
-	"slices"
 
 	"swarmboot/internal/platform/vfs"
 )
@@ -62,16 +61,20 @@ func (s *Store) openSums(p *pack) vfs.File {
 	return file
 }
 
-// readSums returns the set of a pack's sums, which is empty if they are lost.
-func (s *Store) readSums(p *pack) map[key]bool {
+// packSums are a pack's sums, without the magic.
+type packSums []byte
+
+// readSums returns none if they are lost.
+func (s *Store) readSums(p *pack) packSums {
 	data, _ := vfs.ReadFile(s.fs, s.path(sumsDir, p.name))
-	data, known := bytes.CutPrefix(data, []byte(sumsMagic))
-	if !known || len(data)%sumBytes != 0 {
-		return nil
+	if sums, known := bytes.CutPrefix(data, []byte(sumsMagic)); known {
+		return sums
 	}
-	sums := make(map[key]bool, len(data)/sumBytes)
-	for sum := range slices.Chunk(data, sumBytes) {
-		sums[key(sum)] = true
-	}
-	return sums
+	return nil
+}
+
+// of returns zero for a row that has no sum.
+func (sums packSums) of(row uint32) (sum key) {
+	copy(sum[:], sums[min(len(sums), int(row)*sumBytes):])
+	return sum
 }

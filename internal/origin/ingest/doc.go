@@ -10,6 +10,7 @@
 //
 //   - A name is bound only to an image that the request's lease has readied. It is bound as safe only if the store's older pieces of it
 //     have been read from the device.
+//   - Another origin's reading of a piece counts only toward making an image bootable, and only while that origin has the upload's lease.
 //   - The store is pinned from the last check until the outcome of the binding is known, since the lease may end in between.
 //   - An image that was recorded before it was read is noted in a file, and does not count as held here until it has been read.
 //   - The origin finishes no publish whose publisher still has a lease that has readied the image.

@@ -29,6 +29,8 @@ type Member interface {
 	Estranged() error
 	// Pending returns the entries that this member has, and has yet to apply.
 	Pending() [][]byte
+	// Self is this origin's address, as the others know it.
+	Self() string
 	OtherOrigins() []string
 }
 

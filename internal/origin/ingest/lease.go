@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"sync"
@@ -28,6 +29,8 @@ type leaseTable struct {
 // A publish is an upload under way. It lasts as long as its lease.
 type publish struct {
 	*store.Lease
+	ctx     context.Context // ends with the lease
+	dealing sync.Once
 	lender  atomic.Pointer[lender]          // nil unless the publish is early
 	readied atomic.Pointer[originapi.Ready] // what the store was last found to have of the image, which the lease keeps
 }
@@ -38,6 +41,20 @@ func (p *publish) extent(digest piece.Name) originapi.Extent {
 		return readied.Extent
 	}
 	return ""
+}
+
+// ready notes a check that has passed. A slower check of the same image that asked for less takes nothing back.
+func (p *publish) ready(passed originapi.Ready) {
+	if passed.Dealt {
+		passed.Extent = originapi.Whole
+	}
+	for {
+		last := p.readied.Load()
+		lesser := last != nil && last.Record.Digest == passed.Record.Digest && last.Extent == originapi.Sound
+		if lesser || p.readied.CompareAndSwap(last, &passed) {
+			return
+		}
+	}
 }
 
 // Lease keeps gc from the pieces that the publisher asks about, for as long as the request lasts.
@@ -62,7 +79,7 @@ func (u *Uploads) Lease(w http.ResponseWriter, r *http.Request) error {
 	}
 	defer held.Close()
 	held.Proof.Yield = u.config.Guests.Yield
-	if _, taken := u.leases.open.LoadOrStore(id, &publish{Lease: held}); taken {
+	if _, taken := u.leases.open.LoadOrStore(id, &publish{Lease: held, ctx: r.Context()}); taken {
 		return serve.Refused("another publish has this lease")
 	}
 	defer u.leases.open.Delete(id)

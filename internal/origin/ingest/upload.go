@@ -38,6 +38,7 @@ func (u *Uploads) FindContents(w http.ResponseWriter, r *http.Request) error {
 	lookUp := lease.Find
 	if r.URL.Path == originapi.PathFindUnread {
 		lookUp = lease.FindUnread
+		u.deal(r, lease)
 	}
 	finds, err := u.find(r.Context(), lookUp, contents)
 	if err == nil {
@@ -115,7 +116,8 @@ func (u *Uploads) Ready(r *http.Request, asked originapi.Ready) (none struct{}, 
 	}
 	lease.Keep(record.Digest)
 	isRelease := !record.Commit && serve.CallerOf(r.Context()).Role != keys.Contributor
-	if _, unbound := u.config.Catalog.Image(record.Name); unbound != nil && lease.extent(record.Digest) == "" && isRelease {
+	_, unbound := u.config.Catalog.Image(record.Name)
+	if unbound != nil && isRelease && !asked.Dealt { // a check for Whole runs beside a dealt one
 		passed := u.planBeforeBinding(record)
 		defer func() { passed <- err == nil }()
 	}
@@ -128,18 +130,24 @@ func (u *Uploads) Ready(r *http.Request, asked originapi.Ready) (none struct{}, 
 	case originapi.Whole:
 		err = u.config.Replica.Complete(r.Context(), record, false, u.config.Store.Missing)
 	case originapi.Sound:
-		err = u.config.Replica.Complete(r.Context(), record, u.config.Catalog.Holds(record.Name), lease.Proof.DamagedOld)
+		list := lease.Proof.DamagedOld
+		if asked.Dealt && u.deal(r, lease) {
+			list = lease.Proof.DamagedDealt
+		} else if isRelease && unbound != nil || lease.lender.Load() != nil && lease.readied.Load() == nil { // the name waits for it
+			list = lease.Proof.DamagedUrgently
+		}
+		err = u.config.Replica.Complete(r.Context(), record, u.config.Catalog.Holds(record.Name), list)
 	default:
 		err = serve.Refused("no upload has the extent %.20q", asked.Extent)
 	}
-	if err == nil && asked.Extent == originapi.Sound && u.config.Catalog.HoldsDigest(record.Name, record.Digest) {
+	if err == nil && asked.Extent == originapi.Sound && !asked.Dealt && u.config.Catalog.HoldsDigest(record.Name, record.Digest) {
 		u.unread.Delete(record.Name)
 	}
 	if err == nil {
 		err = u.config.Store.SyncPacks()
 	}
 	if err == nil {
-		lease.readied.Store(&asked)
+		lease.ready(asked)
 		u.config.Catalog.Nudge() // a job may be waiting for a name that an earlier try has bound
 	} else if !errors.Is(err, store.ErrIncomplete) && !errors.Is(err, originapi.ErrRefused) {
 		err = retry.Later(err)
@@ -170,8 +178,12 @@ func (u *Uploads) chooseParent(ctx context.Context, record *store.Record) (err e
 // ReadAhead spares Ready the reading of an image that the upload will mostly consist of.
 func (u *Uploads) ReadAhead(r *http.Request, digest piece.Name) (none struct{}, _ error) {
 	lease, err := u.leases.of(r)
+	base := store.Record{Digest: digest, Size: index.AnySize}
+	if err == nil && r.URL.Query().Has(originapi.DealtParameter) && u.deal(r, lease) {
+		_, err = lease.Proof.DamagedDealt(r.Context(), base)
+	}
 	if err == nil {
-		_, err = lease.Proof.DamagedOld(r.Context(), store.Record{Digest: digest, Size: index.AnySize})
+		_, err = lease.Proof.DamagedOld(r.Context(), base)
 	}
 	return none, err
 }

@@ -13,6 +13,7 @@ const (
 	PathFind       = "/find"        // Contents -> Finds
 	PathFindUnread = "/find-unread" // the same, as store.Lease.FindUnread answers it
 	PathReadAhead  = "/read-ahead"  // a digest: the origin reads that image, which PathReady then need not
+	PathReadings   = "/readings"    // from another origin, an upload's ID -> a reply that stays open with the lease, see store.Proof.Tell
 	PathOffer      = "/offer"       // []piece.Name -> []bool: whether the origin lacks each
 	PathUpload     = "/upload"      // pieces, see AppendPiece -> their tally, see StorePieces
 	PathRelay      = "/relay"       // the same, for this origin and every other
@@ -34,10 +35,16 @@ const (
 type Ready struct {
 	Record store.Record `json:"record"`
 	Extent Extent       `json:"extent"`
+	// Dealt, with Sound, lets another origin's reading of a piece stand for this one's. The lease then has the image only Whole.
+	// An origin of 0.6.0 ignores it, and reads everything.
+	Dealt bool `json:"dealt,omitempty"`
 }
 
 // LeaseParameter names the lease in the query of a request.
 const LeaseParameter = "lease"
+
+// DealtParameter, in the query of PathReadAhead, says that a Ready with Dealt will follow.
+const DealtParameter = "dealt"
 
 // LeaseOf returns the ID of the lease that a request belongs to. An origin with two addresses gives an upload two.
 func LeaseOf(r *http.Request) string { return r.URL.Query().Get(LeaseParameter) }

@@ -53,6 +53,11 @@ func (c *Client) Stock(ctx context.Context) (originapi.Stock, error) {
 	return ask[originapi.Stock](ctx, c, c.origins[0], originapi.PathStock, nil)
 }
 
+// Readings opens the stream in which the client's only origin tells which pieces it has reread for an upload.
+func (c *Client) Readings(ctx context.Context, upload string) (io.ReadCloser, error) {
+	return c.postJSON(ctx, c.origins[0], originapi.PathReadings, upload)
+}
+
 // Boots calls take for each boot of an image that the client's only origin keeps and that want accepts.
 func (c *Client) Boots(ctx context.Context, digest piece.Name, want func(profile.Summary) bool, take func(originapi.Boot) error) error {
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)

@@ -79,9 +79,19 @@ func askAbout[Answers ~[]A, Questions ~[]Q, A, Q any](ctx context.Context, u Upl
 	return answers, nil
 }
 
-// ReadAhead returns once the origin has read what it has of an image.
-func (u Upload) ReadAhead(ctx context.Context, digest piece.Name) error {
-	return u.tell(ctx, originapi.PathReadAhead, digest)
+// ReadAhead returns once the origin has read what it has of an image. dealt says that ReadyDealt will follow.
+func (u Upload) ReadAhead(ctx context.Context, digest piece.Name, dealt bool) error {
+	path := u.path(originapi.PathReadAhead)
+	if dealt {
+		path += "&" + originapi.DealtParameter
+	}
+	_, err := call[struct{}](ctx, u.client, u.origin, path, digest)
+	return err
+}
+
+// ReadyDealt is Ready for originapi.Sound, except that each reused piece need only have been read by some origin of the upload.
+func (u Upload) ReadyDealt(ctx context.Context, r store.Record) error {
+	return u.tell(ctx, originapi.PathReady, originapi.Ready{Record: r, Extent: originapi.Sound, Dealt: true})
 }
 
 // Ready fails with store.ErrIncomplete if the origin lacks some of an image, and no other origin can supply it.

@@ -1,14 +1,12 @@
 // Package precedence puts guests' reads before an origin's rereading of images, and before its copies to other origins.
 // Every wait is bounded, so that both end on a farm that never rests. Placement does not come first, since jobs may be waiting for
-// the image to be safe. See journal/bootable-then-safe.md.
+// the image to be safe. See journal/rereading.md.
 package precedence
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
-	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/platform/longlock"
 	"swarmboot/internal/platform/pressure"
@@ -16,6 +14,10 @@ import (
 )
 
 const (
+	// toleratedDelay is how long guests' reads may take at the disk beside a rereading. A full queue of its windows takes 8 ms at 1 GB/s.
+	toleratedDelay = 10 * time.Millisecond
+	// toleratedUrgently is the same beside a release's. It is a tenth of the wait after which a host asks someone else.
+	toleratedUrgently = 40 * time.Millisecond
 	// longestYield leaves all rereading together a window of 1 MiB in that time, so that it ends on a farm that never rests.
 	longestYield = 20 * time.Millisecond
 	yieldStep    = 500 * time.Microsecond
@@ -36,19 +38,23 @@ type Load interface {
 
 // Guests decides when other work waits for guests.
 type Guests struct {
-	load      Load
-	diskReads atomic.Int32   // for hosts, under way
-	yielding  longlock.Mutex // readers take turns to wait
+	load              Load
+	shortOfProcessors func(urgent bool) bool
+	disk              latency        // of the reads for hosts
+	yielding          longlock.Mutex // readers take turns to wait
 }
 
 // New watches a piece server.
-func New(load Load) *Guests { return &Guests{load: load} }
+func New(load Load) *Guests { return &Guests{load: load, shortOfProcessors: shortOfProcessors} }
 
-// ReadForHost counts a read for which a host is waiting.
-func (g *Guests) ReadForHost(read func(piece.Name) ([]byte, error), name piece.Name) ([]byte, error) {
-	g.diskReads.Add(1)
-	defer g.diskReads.Add(-1)
-	return read(name)
+func shortOfProcessors(urgent bool) bool {
+	return pressure.Starved() || !urgent && pressure.Contended()
+}
+
+// TimeRead comes before a read of the disk for which a host is waiting, and done after it.
+func (g *Guests) TimeRead() (done func()) {
+	began := g.disk.begin()
+	return func() { g.disk.end(began) }
 }
 
 // NewProof begins a rereading of a store that yields.
@@ -60,15 +66,22 @@ func (g *Guests) NewProof(st *store.Store) (*store.Proof, error) {
 	return proof, err
 }
 
-// Yield waits while guests are being served, and either hosts need the disk or there is no processor to spare.
-func (g *Guests) Yield(ctx context.Context) {
+// Yield waits while guests are being served, and their reads wait too long for the disk or for a processor.
+// They must bear more for an urgent rereading, since jobs wait for that too.
+func (g *Guests) Yield(ctx context.Context, urgent bool) {
+	tolerated := toleratedDelay
+	if urgent {
+		tolerated = toleratedUrgently
+	}
+	hurts := func() bool {
+		return g.load.SinceGuestAsked() < servingTime && (g.disk.delay() > tolerated || g.shortOfProcessors(urgent))
+	}
+	if !hurts() {
+		return
+	}
 	g.yielding.Lock()
 	defer g.yielding.Unlock()
-	for began := time.Now(); time.Since(began) < longestYield; {
-		contested := g.load.SinceGuestAsked() < servingTime && (g.diskReads.Load() > 0 || pressure.Contended())
-		if !contested || !retry.Sleep(ctx, yieldStep) {
-			return
-		}
+	for began := time.Now(); time.Since(began) < longestYield && hurts() && retry.Sleep(ctx, yieldStep); {
 	}
 }
 

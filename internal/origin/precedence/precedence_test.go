@@ -30,17 +30,63 @@ func TestACopyYieldsTheLinkToGuestsAloneAndNeverStalls(t *testing.T) {
 	}
 }
 
-func TestRereadingWaitsOnlyForGuestsAndNotForEver(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		for sinceGuestAsked, want := range map[time.Duration]time.Duration{0: longestYield, servingTime: 0} {
+func TestRereadingWaitsOnlyForDelayedGuestsAndNotForEver(t *testing.T) {
+	for name, c := range map[string]struct {
+		askedAgo, readsTake time.Duration
+		urgent              bool
+		want                time.Duration
+	}{
+		"guests' reads are quick":            {0, time.Millisecond, false, 0},
+		"they are slow":                      {0, 2 * toleratedDelay, false, longestYield},
+		"they are slow, beside a release":    {0, 2 * toleratedDelay, true, 0},
+		"they are slower, beside a release":  {0, 2 * toleratedUrgently, true, longestYield},
+		"only placement's reads are so slow": {servingTime, 2 * toleratedUrgently, false, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			g := delayed(c.askedAgo, c.readsTake)
 			began := time.Now()
-			g := New(steadyLoad(sinceGuestAsked))
-			g.diskReads.Add(1)
-			g.Yield(t.Context())
-			if waited := time.Since(began); waited != want {
-				t.Errorf("%v after a guest's request, it waited for %v", sinceGuestAsked, waited)
+			g.Yield(t.Context(), c.urgent)
+			if waited := time.Since(began); waited != c.want {
+				t.Errorf("while %s, it waited for %v", name, waited)
 			}
+		})
+	}
+}
+
+// delayed has served many reads, and has one under way. No lack of processors in the test's own process counts.
+func delayed(askedAgo, readsTake time.Duration) *Guests {
+	g := New(steadyLoad(askedAgo))
+	g.shortOfProcessors = func(bool) bool { return false }
+	for range 4 * latencyWeight {
+		done := g.TimeRead()
+		time.Sleep(readsTake)
+		done()
+	}
+	g.TimeRead()
+	return g
+}
+
+func TestRereadingWaitsForAReadThatDoesNotEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := delayed(0, time.Millisecond)
+		time.Sleep(2 * toleratedUrgently)
+		began := time.Now()
+		g.Yield(t.Context(), true)
+		if waited := time.Since(began); waited != longestYield {
+			t.Errorf("it waited for %v", waited)
+		}
+	})
+}
+
+func TestALullEndsTheMemoryOfSlowReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var l latency
+		began := l.begin()
+		time.Sleep(time.Second)
+		l.end(began)
+		time.Sleep(2 * servingTime)
+		if l.begin(); l.delay() != 0 {
+			t.Errorf("the delay is %v", l.delay())
 		}
 	})
 }
@@ -50,11 +96,11 @@ func TestRereadingsTakeTurnsToWait(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const count = 3
-		began, g := time.Now(), New(steadyLoad(0))
-		g.diskReads.Add(1)
+		g := delayed(0, 2*toleratedUrgently)
+		began := time.Now()
 		var readers sync.WaitGroup
 		for range count {
-			readers.Go(func() { g.Yield(t.Context()) })
+			readers.Go(func() { g.Yield(t.Context(), false) })
 		}
 		readers.Wait()
 		if waited := time.Since(began); waited != count*longestYield {
