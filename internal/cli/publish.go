@@ -5,7 +5,9 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 
+	"github.com/alecthomas/kong"
 	"github.com/vbauerster/mpb/v8"
 	"github.com/vbauerster/mpb/v8/decor"
 	"golang.org/x/term"
@@ -19,7 +21,8 @@ import (
 )
 
 type publishCommand struct {
-	Image string `arg:"" help:"A disk image, perhaps packed or in a tar or zip archive: a file, a URL (https, or http with a checksum), oci://REGISTRY/REPOSITORY:TAG, a block device, or - for standard input."`
+	Image   string     `arg:"" help:"A disk image, perhaps packed or in a tar or zip archive: a file, a URL (https, or http with a checksum), oci://REGISTRY/REPOSITORY:TAG, a block device, or - for standard input."`
+	Builder []verbatim `arg:"" optional:"" help:"After --, a command that writes the image's file. A raw disk is sent while it grows, and any image gets its name only if the command exits with 0."`
 	releaseFlags
 
 	Format source.Format `env:"SWARMBOOT_IMAGE_FORMAT" config:"table" placeholder:"FORMAT" help:"How the file holds its disk: raw, qcow2, vmdk, vhd, vhdx or vdi. A file of another format is refused, and so is one that is in doubt without this."`
@@ -49,7 +52,7 @@ type publishCommand struct {
 	Warm bool `help:"With --to: have every host fetch its share meanwhile, and move the tags and return only when every rack holds the image."`
 }
 
-func (c *publishCommand) Run(e *env) error {
+func (c *publishCommand) Run(e *env, line *kong.Context) error {
 	audience := originapi.Followers
 	if c.Warm {
 		audience = originapi.Everyone
@@ -67,14 +70,23 @@ func (c *publishCommand) Run(e *env) error {
 			return errors.New("--size is 0, and no disk is empty")
 		}
 	}
-	return c.publish(e, publish.Config{
+	input, options := publish.Config{
 		Options: source.Options{
 			Path: c.Image, Format: c.Format, SHA256: c.SHA256, SHA512: c.SHA512, Size: size,
 			FollowBacking: c.FollowBacking, AllowTruncated: c.AllowTruncated, ForceRaw: c.ForceRaw,
 			Remark: func(line string) { e.remark("%s", line) },
 		},
 		Parent: c.Parent, Base: c.Base, Notes: notesFolder(),
-	}, upload.Options{Audience: audience, Early: c.Early})
+	}, upload.Options{Audience: audience, Early: c.Early}
+	if len(c.Builder) == 0 {
+		return c.publish(e, input, options)
+	}
+	b, err := newBuilder(e, line, c.Builder, input.Options)
+	if err != nil {
+		return err
+	}
+	input.Build = b.run
+	return b.advise(c.publish(e, input, options))
 }
 
 // notesFolder is where this user's publishes remember their files, or "" for a user without a home.
@@ -105,14 +117,21 @@ func progressBar(label string) (show func(done, total int64), finish func()) {
 	if !term.IsTerminal(int(os.Stderr.Fd())) {
 		return func(int64, int64) {}, func() {}
 	}
-	display := mpb.New(mpb.WithOutput(os.Stderr))
-	bar := display.AddBar(0, mpb.PrependDecorators(decor.Name(label, decor.WCSyncSpaceR)), mpb.AppendDecorators(
-		decor.Current(decor.SizeB1000(0), "% .1f"), decor.AverageSpeed(decor.SizeB1000(0), ", % .0f")))
+	var display *mpb.Progress
+	var bar *mpb.Bar
+	// It appears with the first count, since a builder has the terminal until then.
+	start := sync.OnceFunc(func() {
+		display = mpb.New(mpb.WithOutput(os.Stderr))
+		bar = display.AddBar(0, mpb.PrependDecorators(decor.Name(label, decor.WCSyncSpaceR)), mpb.AppendDecorators(
+			decor.Current(decor.SizeB1000(0), "% .1f"), decor.AverageSpeed(decor.SizeB1000(0), ", % .0f")))
+	})
 	show = func(done, total int64) {
+		start()
 		bar.SetTotal(max(done, total), false)
 		bar.SetCurrent(done)
 	}
 	return show, func() {
+		start()
 		bar.Abort(true)
 		display.Wait()
 	}

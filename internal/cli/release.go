@@ -147,7 +147,7 @@ func (c *releaseFlags) intoStore(e *env, config publish.Config, result *released
 	err := c.run(e, config, result, open)
 	if config.Repeatable() && errors.Is(err, store.ErrIncomplete) {
 		e.log.Warn("the store lacks sound copies of some pieces, so the source is read again", "err", err)
-		config.Notes = ""
+		config.Notes, config.Build = "", nil
 		err = c.run(e, config, result, open)
 	}
 	result.Proposed = err == nil && folder.Proposed(c.Name)
@@ -183,7 +183,21 @@ func (c *releaseFlags) toOrigins(e *env, config publish.Config, options upload.O
 		u.PlanTags(tags)
 		return u, nil
 	}
+	built := false
+	if build := config.Build; build != nil {
+		config.Build = func(ctx context.Context) error {
+			err := build(ctx)
+			built = err == nil
+			return err
+		}
+	}
 	err = c.run(e, config, result, open)
+	config.Build = nil
+	// An upload that began during a build may have met trouble that is long over, such as an origin's restart.
+	if built && retry.Worthwhile(err) && !isAny(err, store.ErrIncomplete, originapi.ErrUnknown) && e.ctx.Err() == nil {
+		e.log.Warn("the upload that followed the build has failed, so the finished file is published anew", "err", err)
+		err = c.run(e, config, result, open)
+	}
 	if options.RereadLater && errors.Is(err, store.ErrIncomplete) {
 		e.log.Warn("the origins lack sound copies of some pieces, so the source is read again", "err", err)
 		options.RereadLater, options.Early, config.Notes = false, false, ""

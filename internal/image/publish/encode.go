@@ -90,7 +90,7 @@ func (in *input) splitRange(ctx context.Context, offset, end int64, room *room, 
 
 // assemble builds the index from the segments, in order.
 func assemble(ctx context.Context, segments <-chan *segment, in *input, pages *pageWriter, report func(Progress)) (piece.Name, int64, error) {
-	progress := Progress{Total: in.Size}
+	progress := Progress{Total: in.Size, Added: in.draftAdded}
 	defer func() { _, _ = pages.wait() }() // after a failure too, since the destination is about to be closed
 	builder := index.NewBuilder(pages.add)
 	builder.Reuse(in.patch.kept())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"swarmboot/internal/image/source"
 )
@@ -15,6 +16,9 @@ type input struct {
 	rereadable bool
 	patch      *Patch         // if set, it is also the disk
 	delta      *delta         // if set, it says which parts of the disk are read
+	draft      *draft         // if set, it has what was learnt while the file was being built
+	draftAdded int64          // the stored bytes that the draft has handed to the destination
+	undrafted  *atomic.Int64  // set only while the file is being built; it counts the pieces that are new to the draft
 	fetching   sync.WaitGroup // the delta's index, until the context of its base ends
 }
 

@@ -24,6 +24,8 @@ type Config struct {
 	// Patch, if set, supplies the disk in place of Path, and the parent.
 	Patch *Patch
 	Name  string
+	// Build, if set, writes the file in Path, and fails unless that is finished. Run calls it, and sends the file's pieces meanwhile.
+	Build func(context.Context) error
 
 	Labels    store.Labels
 	Publisher string // origins put the key's label in its place
@@ -80,15 +82,34 @@ type Destination interface {
 // Run publishes an image. It can be repeated, and after an error the name is as it was.
 // It fails with store.ErrIncomplete if the destination has lost a part that was left unread. A run without Notes supplies that.
 func Run(ctx context.Context, c Config) (store.Record, error) {
-	if err := store.CheckName(c.Name); err != nil {
+	err := store.CheckName(c.Name)
+	free := false
+	if err == nil && c.Build != nil {
+		free, err = c.checkBeforeBuild(ctx)
+	}
+	if err != nil {
 		return store.Record{}, err
 	}
-	began := time.Now()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var closeDestination func()
 	c.To, closeDestination = c.openOnce(ctx)
 	defer closeDestination()
+	var drafted *draft
+	if free {
+		drafted, err = c.follow(ctx, cancel)
+	} else if c.Build != nil { // A repeat must arrive at the pieces that its name stands for, so a draft would be in vain.
+		err = c.build(ctx)
+	}
+	if err != nil {
+		return store.Record{}, err
+	}
+	return c.publishFinished(ctx, drafted)
+}
+
+// publishFinished publishes a source that nobody writes any more. The draft may be nil.
+func (c Config) publishFinished(ctx context.Context, draft *draft) (store.Record, error) {
+	began := time.Now()
 	reading, stopReading := context.WithCancel(ctx)
 	defer stopReading()
 	in, err := openInput(reading, c)
@@ -142,7 +163,10 @@ func Run(ctx context.Context, c Config) (store.Record, error) {
 		to.ReadAhead(base.Digest)
 		in.Remark("%s was read only where it differs from %s", in.Name, base.Name)
 	}
-	maker := newPieceMaker(to, cmp.Or(c.Codec, piece.Libzstd), bound)
+	if draft != nil && bound == nil {
+		in.draft, in.draftAdded = draft, draft.added.Load()
+	}
+	maker := newPieceMaker(in.draft.before(to), cmp.Or(c.Codec, piece.Libzstd), bound)
 	r.Libzstd, r.Codec = maker.codec == piece.Libzstd && piece.HasLibzstd, codecNames[maker.codec]
 	if c.Patch == nil && maker.mustRetrace(ctx) {
 		r.Digest, r.Size, err = retrace(ctx, in, maker, c.Progress)

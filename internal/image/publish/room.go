@@ -126,7 +126,7 @@ func (r *room) read(s *segment) error {
 }
 
 func (r *room) leave(s *segment) {
-	r.balance.Add(2*s.counts.Known - s.counts.Data)
+	r.balance.Add(s.counts.Data - 2*s.made)
 	if s.window == nil {
 		<-r.skimmed
 		return

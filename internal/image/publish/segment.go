@@ -33,6 +33,7 @@ type segment struct {
 	done    chan struct{} // closed once the fields below are set
 	entries []index.Entry
 	counts  Progress
+	made    int64 // the plain bytes that it had to compress
 }
 
 // skimStep repays a system call, and is still in the core's own cache when it is hashed.
@@ -92,7 +93,7 @@ func (s *segment) skim() error {
 		spans, rest := cut(s.marks[start/piece.BlockSize:], s.last && done == s.length)
 		for _, at := range spans {
 			from, to := at.bytes(len(uncut))
-			s.guesses[index.Range{Offset: s.offset + int64(start+from), Length: int64(to - from)}] = store.Describe(uncut[from:to])
+			s.guesses[index.Range{Offset: s.offset + int64(start+from), Length: int64(to - from)}] = s.in.describe(uncut[from:to], s.offset+int64(start+from))
 		}
 		uncut = append(uncut[:0], uncut[min(rest*piece.BlockSize, len(uncut)):]...)
 	}
@@ -170,7 +171,7 @@ func (s *segment) describe(pieces []cutPiece) ([]store.Content, error) {
 			if err != nil {
 				return nil, err
 			}
-			content = store.Describe(plain)
+			content = s.in.describe(plain, p.offset)
 		}
 		contents[i] = content
 	}
@@ -216,7 +217,9 @@ func (s *segment) store(ctx context.Context, maker *pieceMaker, cores chan struc
 	for i, p := range pieces {
 		s.counts.Data += int64(p.length)
 		s.counts.Added += int64(added[i])
-		if added[i] == 0 {
+		if added[i] > 0 {
+			s.made += int64(p.length)
+		} else if !s.in.draft.hasAdded(contents[i]) {
 			s.counts.Known += int64(p.length)
 		}
 	}

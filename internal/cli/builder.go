@@ -1,0 +1,105 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"swarmboot/internal/image/source"
+	"swarmboot/internal/job/supervisor"
+	"swarmboot/internal/platform/process"
+	"swarmboot/internal/platform/retry"
+)
+
+const (
+	// leftoverPatience is how long a builder's leftovers must leave its file alone before they count as having no part in it.
+	leftoverPatience = 5 * time.Second
+	leftoverPoll     = 20 * time.Millisecond
+)
+
+// A builder is the command that writes the file of a publish.
+type builder struct {
+	*env
+	args []string
+	file string
+
+	succeeded bool
+}
+
+// newBuilder refuses a command that does not follow --, so that a second file's name is never run by mistake.
+func newBuilder(e *env, line *kong.Context, command []verbatim, options source.Options) (*builder, error) {
+	b := &builder{env: e, args: jobCommand(command).parsed().Args, file: options.Path}
+	if typed := line.Args[:len(line.Args)-len(command)]; typed[len(typed)-1] != "--" {
+		return nil, wrongValue{errors.New("publish takes one image; a command that builds it comes last, after --")}
+	}
+	_, err := exec.LookPath(b.args[0])
+	if err := cmp.Or(err, options.CheckBuildable()); err != nil {
+		return nil, wrongValue{err}
+	}
+	return b, nil
+}
+
+// run returns nil only if the command has exited with 0, and nothing that it started can still write the file.
+// Standard output is kept for the result, so the command writes to standard error.
+func (b *builder) run(ctx context.Context) error {
+	cmd := exec.Command(b.args[0], b.args[1:]...) //nolint:noctx // the supervisor passes signals on, and ends it if we are killed
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stderr, os.Stderr
+	before := source.StateOf(b.file)
+	var left source.State // as the command and the leftovers that were waited for left the file
+	var unfinished error
+	code, err := supervisor.Run(ctx, cmd, supervisor.Hooks{
+		Started:   func() {},
+		Succeeded: func(leftovers func() []process.ID) { left, unfinished = b.awaitLeftovers(ctx, leftovers) },
+	})
+	after := source.StateOf(b.file)
+	switch {
+	case err != nil:
+		return err
+	case code != 0:
+		return fmt.Errorf("%s ended with status %d, so nothing is published", b.args[0], code)
+	case after == source.State{}:
+		return fmt.Errorf("%s exited with 0, but there is no %s", b.args[0], b.file)
+	case unfinished != nil || after != left:
+		return fmt.Errorf("%s exited while a process that it had started was still at work on %s, so nothing is published; it must wait for that process",
+			b.args[0], b.file)
+	case after == before:
+		b.remark("%s has left %s as it was", b.args[0], b.file)
+	}
+	b.succeeded = true
+	return nil
+}
+
+// awaitLeftovers waits for the processes that the command left behind, as long as they may be writing the file. The rest are
+// about to be ended, which must not cut a write short.
+func (b *builder) awaitLeftovers(ctx context.Context, leftovers func() []process.ID) (source.State, error) {
+	state, since := source.StateOf(b.file), time.Now()
+	for {
+		running := slices.DeleteFunc(leftovers(), process.ID.Dying)
+		if now := source.StateOf(b.file); now != state {
+			state, since = now, time.Now()
+		}
+		if len(running) == 0 {
+			return state, nil
+		} else if time.Since(since) > leftoverPatience {
+			b.log.Warn("the builder has left processes behind, which held up the publish and are ended now", "count", len(running), "first", running[0].Name())
+			return state, source.RefuseWriters(b.file)
+		} else if !retry.Sleep(ctx, leftoverPoll) {
+			return state, ctx.Err()
+		}
+	}
+}
+
+// advise spares the user a second build.
+func (b *builder) advise(err error) error {
+	if b.succeeded && retry.Worthwhile(err) {
+		return fmt.Errorf("%w; %s is built, so leave out the builder when you repeat the command", err, b.file)
+	}
+	return err
+}
