@@ -7,6 +7,7 @@
 #   reflink  a reflink copy, if FILES is on XFS         commit  a VM's disk
 #   HOSTS  so many filled hosts boot two guests each, as soon as they can; the whole wait is then printed beside a warm boot
 #   MBIT   the publisher's link (default: 1000)
+#   DISK   each origin has a loop device of its own, from which it may read so many MB a second (needs the blkio controller of cgroup v1)
 #   FILES  a folder on a disk that keeps the images between calls (default: in SCRATCH, which must then be on a disk)
 #   OTHER  a second build, which takes turns with BIN
 # Needs root, jq, qemu-utils and iproute2. Run it in a network namespace of its own.
@@ -54,7 +55,19 @@ if [[ ! -e $merged ]] && wanted 'raw|cold'; then # The base itself is changed, w
 fi
 
 ip netns add "publisher$$"
-trap 'ip netns delete "publisher$$"; finish' EXIT
+group=/sys/fs/cgroup/blkio/${dir##*/}
+remove_disks() {
+	jobs -p | xargs -r kill 2>/dev/null || true
+	wait
+	umount "$dir"/disk? && rmdir "$group"
+}
+trap 'ip netns delete "publisher$$"; [[ -z ${DISK:-} ]] || remove_disks; finish' EXIT
+for i in ${DISK:+0 1}; do
+	mkfs.ext4 -q -T largefile -E lazy_itable_init=0,lazy_journal_init=0 "$dir/device$i" "$(($(du -sm "$dir/store" | cut -f 1) + 4 * megabytes + 2048))M" >/dev/null
+	mount --mkdir -o loop,discard "$dir/device$i" "$dir/disk$i"
+	cp -a "$dir/store" "$dir/disk$i" && sync -f "$dir/disk$i" && mkdir -p "$group"
+	echo "$(mountpoint -d "$dir/disk$i") $((DISK * 1000000))" >"$group/blkio.throttle.read_bps_device"
+done
 ip link add farm up type veth peer name eth0 netns "publisher$$"
 ip address add 10.86.0.1/24 dev farm
 ip -n "publisher$$" address add 10.86.0.2/24 dev eth0
@@ -85,8 +98,10 @@ measure() {
 	local source=(publish "$merged") warm='' whole='' TIMEFORMAT='%U + %S'
 	mkdir "$dir/farm"
 	for i in 0 1; do
-		cp -al "$dir/store" "$dir/farm/store$i"
-		"$build" origin --store "$dir/farm/store$i" --listen "10.86.0.1:2740$i" --peers "$origins" --key "$dir/key" "${quiet[@]}" &
+		local disk=$dir${DISK:+/disk$i}
+		mkdir -p "$disk/farm" && cp -al "$disk/store" "$disk/farm/store$i"
+		"$build" origin --store "$disk/farm/store$i" --listen "10.86.0.1:2740$i" --peers "$origins" --key "$dir/key" "${quiet[@]}" &
+		[[ -z ${DISK:-} ]] || echo $! >"$group/cgroup.procs"
 	done
 	await "$build" tag last ready "${farm[@]}"
 	sleep 1.5 # An origin that has hosts takes no change until this long after its start.
@@ -124,7 +139,7 @@ measure() {
 	echo "$size, $1, ${build##*/}: bootable $(<"$dir/bootable") s, safe $(<"$dir/safe") s$whole; $(<"$dir/time") CPU-s; digest $(head -c 8 "$dir/digest")"
 	jobs -p | xargs kill 2>/dev/null || true
 	wait
-	rm -rf "$dir/farm"
+	rm -rf "$dir/farm" "$dir"/disk?/farm
 }
 
 for _ in $(runs); do
