@@ -26,7 +26,7 @@ func (in *input) findDelta(ctx context.Context, to Destination, known notes) (be
 				best = d
 			}
 		}
-		if base, named := a.Disk.(*baseImage); named && base.Cutting == cutting {
+		if base, named := a.Disk.(*baseImage); named && isKnown(base.Cutting) {
 			consider(base, nil)
 		}
 		own := source.FingerprintOf(a.Disk)

@@ -9,8 +9,17 @@ import (
 	"swarmboot/internal/image/piece"
 )
 
-// cutting numbers the rules in this file. It must rise with any change to them, since a delta's base must have been cut by the same.
-const cutting = 1
+// A cutting numbers the rules by which an image is cut. Any change to the rules needs a new number, and the old ones stay:
+// a repeat must cut as its image was cut, and a delta as its base was.
+type cutting = int
+
+const (
+	byContent        cutting = 1
+	directoriesApart cutting = 2
+	newestCutting            = directoriesApart
+)
+
+func isKnown(c cutting) bool { return byContent <= c && c <= newestCutting }
 
 // Piece sizes, in blocks. Changing one changes the digests of images published afterwards,
 // which then share little with earlier ones.
@@ -27,17 +36,20 @@ type mark uint8
 const (
 	zeroBlock mark = iota
 	dataBlock
-	edgeBlock // data that may end a piece
+	edgeBlock      // data that may end a piece
+	directoryBlock // data that shares a piece only with its like
 )
 
 var zeros [piece.BlockSize]byte
 
 // appendMarks marks each block of data. The last may be short.
-func appendMarks(marks []mark, data []byte) []mark {
+func appendMarks(marks []mark, data []byte, rules cutting) []mark {
 	for block := range slices.Chunk(data, piece.BlockSize) {
 		switch {
 		case bytes.Equal(block, zeros[:len(block)]):
 			marks = append(marks, zeroBlock)
+		case rules >= directoriesApart && isDirectory(block):
+			marks = append(marks, directoryBlock)
 		case xxh3.Hash(block)%cutEvery == 0:
 			marks = append(marks, edgeBlock)
 		default:
@@ -60,6 +72,9 @@ func (s span) bytes(size int) (from, to int) {
 func cut(marks []mark, last bool) (pieces []span, rest int) {
 	var open span // empty between pieces
 	for i, m := range marks {
+		if open.first != open.end && m != zeroBlock && (m == directoryBlock) != (marks[open.first] == directoryBlock) {
+			pieces, open = append(pieces, open), span{}
+		}
 		if open.first == open.end {
 			if m == zeroBlock {
 				continue

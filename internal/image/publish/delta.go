@@ -43,7 +43,8 @@ func (d *delta) split(ctx context.Context, in *input, room *room, start func(*se
 		return err
 	}
 	for _, r := range d.changed {
-		next, err := d.base.boundaryBefore(r.Offset)
+		// A piece may have ended because of the block that follows it, so that block must be unchanged too.
+		next, err := d.base.boundaryBefore(max(0, r.Offset-piece.BlockSize))
 		if err != nil {
 			return err
 		}
@@ -93,7 +94,7 @@ func (s *segment) readSeam(left []mark) error {
 			return err
 		}
 		known := len(s.marks)
-		s.marks = appendMarks(s.marks, data)
+		s.marks = appendMarks(s.marks, data, s.in.cutting)
 		open = append(open[rest:], s.marks[known:]...)
 		s.length += len(data)
 		s.seamBytes += len(data)

@@ -164,7 +164,7 @@ func (f *follower) read(ctx context.Context, in *input, parts []int64) {
 
 // draftPart gives the destination the pieces that start in a part. It writes no index page, so no host hears of them.
 func draftPart(ctx context.Context, file *input, maker *pieceMaker, cores chan struct{}, at int64) (filling bool, _ error) {
-	in := &input{Input: file.Input, draft: file.draft, undrafted: new(atomic.Int64)}
+	in := &input{Input: file.Input, cutting: newestCutting, draft: file.draft, undrafted: new(atomic.Int64)}
 	s := in.newSegment(max(0, at-leadBytes))
 	s.length = int(min(in.Size, at+partBytes+piece.MaxPlain) - s.offset)
 	s.last = s.end() == in.Size

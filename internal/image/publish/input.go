@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"swarmboot/internal/image/source"
+	"swarmboot/internal/image/store"
 )
 
 // input is a source, with what is known of it beside the images that the destination holds.
@@ -14,6 +15,7 @@ type input struct {
 	*source.Input
 	notes      notesFolder
 	rereadable bool
+	cutting    cutting
 	patch      *Patch         // if set, it is also the disk
 	delta      *delta         // if set, it says which parts of the disk are read
 	draft      *draft         // if set, it has what was learnt while the file was being built
@@ -52,4 +54,18 @@ func (in *input) read(p []byte, off int64) error {
 		return fmt.Errorf("reading %s: %w", in.Name, err)
 	}
 	return nil
+}
+
+// chooseCutting takes the newest rules, unless the image must match one that was cut by others. bound may be nil.
+func (in *input) chooseCutting(bound *store.Record) {
+	switch {
+	case bound != nil && bound.Cutting == 0 && !bound.Commit: // from before cuttings had numbers
+		in.cutting = byContent
+	case bound != nil && isKnown(bound.Cutting):
+		in.cutting = bound.Cutting
+	case in.delta != nil:
+		in.cutting = in.delta.base.Cutting
+	default:
+		in.cutting = newestCutting
+	}
 }

@@ -58,7 +58,7 @@ func (f notesFolder) files() (paths []string, usable bool) {
 func (f notesFolder) read() (all notes) {
 	paths, _ := f.files()
 	for _, path := range paths {
-		if n, err := statefile.Read[note](vfs.OS, path, noteVersion); err == nil && n.Cutting == cutting {
+		if n, err := statefile.Read[note](vfs.OS, path, noteVersion); err == nil && isKnown(n.Cutting) {
 			all = append(all, n)
 		}
 	}
@@ -75,7 +75,7 @@ func (f notesFolder) write(disk source.Fingerprint, r store.Record) {
 		return
 	}
 	_ = statefile.Write(vfs.OS, filepath.Join(string(f), fmt.Sprintf("%016x-%d%s", time.Now().UnixNano(), os.Getpid(), noteSuffix)), noteVersion,
-		note{Fingerprint: disk, Name: r.Name, Digest: r.Digest, Cutting: cutting})
+		note{Fingerprint: disk, Name: r.Name, Digest: r.Digest, Cutting: r.Cutting})
 	for _, old := range earlier[min(len(earlier), maxNotes-1):] {
 		_ = os.Remove(old)
 	}

@@ -130,13 +130,13 @@ func (c Config) publishFinished(ctx context.Context, draft *draft) (store.Record
 	} else if bound != nil && in.Size >= 0 && bound.Size != in.Size {
 		return store.Record{}, store.Taken(*bound)
 	}
-	r := store.Record{Name: c.Name, Cutting: cutting}
+	r := store.Record{Name: c.Name}
 	r.Provenance = store.Provenance{Labels: c.Labels, Publisher: c.Publisher, SourceChecksum: c.Checksum()}
 	if c.Patch != nil {
 		if err := c.Patch.checkParent(ctx, to); err != nil {
 			return store.Record{}, err
 		}
-		r.Parent, r.Commit, r.Cutting = c.Patch.Digest, true, 0
+		r.Parent, r.Commit = c.Patch.Digest, true
 		if len(c.Patch.Kept) > 0 {
 			to.ReadAhead(c.Patch.Digest)
 		}
@@ -162,6 +162,10 @@ func (c Config) publishFinished(ctx context.Context, draft *draft) (store.Record
 		in.fetching.Go(base.fetchIndex)
 		to.ReadAhead(base.Digest)
 		in.Remark("%s was read only where it differs from %s", in.Name, base.Name)
+	}
+	in.chooseCutting(bound)
+	if c.Patch == nil {
+		r.Cutting = in.cutting
 	}
 	if draft != nil && bound == nil {
 		in.draft, in.draftAdded = draft, draft.added.Load()

@@ -77,7 +77,7 @@ func TestCutting(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var marks []mark
 		for range rapid.IntRange(0, 40).Draw(t, "runs") {
-			marks = append(marks, slices.Repeat([]mark{mark(rapid.IntRange(0, 2).Draw(t, "mark"))}, rapid.IntRange(1, 80).Draw(t, "length"))...)
+			marks = append(marks, slices.Repeat([]mark{mark(rapid.IntRange(0, 3).Draw(t, "mark"))}, rapid.IntRange(1, 80).Draw(t, "length"))...)
 		}
 		whole, _ := cut(marks, true)
 		left := slices.Clone(marks)
@@ -85,6 +85,9 @@ func TestCutting(t *testing.T) {
 			inside := marks[p.first:p.end]
 			if len(inside) > maxBlocks || inside[0] == zeroBlock || inside[len(inside)-1] == zeroBlock {
 				t.Fatalf("piece %v is %v", p, inside)
+			}
+			if slices.Contains(inside, directoryBlock) && (slices.Contains(inside, dataBlock) || slices.Contains(inside, edgeBlock)) {
+				t.Fatalf("piece %v mixes a directory with files", p)
 			}
 			for i := range len(inside) - holeBlocks {
 				if slices.Max(inside[i:i+holeBlocks]) == zeroBlock {

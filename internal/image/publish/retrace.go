@@ -20,7 +20,7 @@ const retraceBytes = 32 << 20
 
 // mustRetrace reports whether the name stands for an image that may be cut in another way, and whose whole index can be read.
 func (m *pieceMaker) mustRetrace(ctx context.Context) bool {
-	return m.index != nil && m.bound.Cutting != cutting && m.index.Walk(ctx, piece.Demand, nil, func(index.Entry) error { return nil }) == nil
+	return m.index != nil && !isKnown(m.bound.Cutting) && m.index.Walk(ctx, piece.Demand, nil, func(index.Entry) error { return nil }) == nil
 }
 
 // A retracer reads the input once, in order.

@@ -67,7 +67,7 @@ func (s *segment) read() (err error) {
 		return err
 	}
 	if s.window != nil {
-		s.marks = appendMarks(s.marks, s.data())
+		s.marks = appendMarks(s.marks, s.data(), s.in.cutting)
 	}
 	if err := s.readSeam(nil); err != nil {
 		return err
@@ -89,7 +89,7 @@ func (s *segment) skim() error {
 		if err := s.in.read(fresh, s.offset+int64(done)); err != nil {
 			return err
 		}
-		s.marks, uncut, done = appendMarks(s.marks, fresh), uncut[:len(uncut)+step], done+step
+		s.marks, uncut, done = appendMarks(s.marks, fresh, s.in.cutting), uncut[:len(uncut)+step], done+step
 		spans, rest := cut(s.marks[start/piece.BlockSize:], s.last && done == s.length)
 		for _, at := range spans {
 			from, to := at.bytes(len(uncut))
