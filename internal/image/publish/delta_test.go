@@ -30,7 +30,7 @@ func (d sparseDisk) NextData(off int64) int64 {
 	return off
 }
 
-// mixture has data, zeros, and one block again and again, in which two series of cuts may never meet.
+// mixture has data, directories, zeros, and one block again and again, in which two series of cuts may never meet.
 func mixture(random *rand.Rand, length int) (data []byte) {
 	for len(data) < length {
 		blocks := 1 + random.IntN([]int{3, 6, 40, 200}[random.IntN(4)])
@@ -39,6 +39,8 @@ func mixture(random *rand.Rand, length int) (data []byte) {
 			data = append(data, make([]byte, 2*segmentBytes+blocks*piece.BlockSize)...)
 		case 1, 2, 3, 4:
 			data = append(data, bytes.Repeat(imagetest.Content(random.Uint64(), piece.BlockSize), blocks)...)
+		case 5, 6, 7, 8, 9, 10, 11, 12, 13, 14:
+			data = append(data, directory(random.Uint64(), 1+blocks%3)...)
 		default:
 			data = append(append(data, imagetest.Content(random.Uint64(), blocks*piece.BlockSize)...), make([]byte, random.IntN(7)*piece.BlockSize)...)
 		}
@@ -81,6 +83,7 @@ func TestADeltaGivesTheDigestOfAWholeReading(t *testing.T) {
 		to := must.Get(ToStore(t.Context(), disk, "store"))
 		in := &input{Input: source.Of("", sparseDisk(after), int64(len(after)), nil), rereadable: seed%3 == 0} // Only what is rereadable is skimmed.
 		in.delta = &delta{newBaseImage(t.Context(), to, base), source.SortRanges(changed, in.Size)}
+		in.chooseCutting(nil)
 		var got Progress
 		digest, size, err := encode(t.Context(), in, newPieceMaker(to, piece.Libzstd, nil), func(p Progress) { got = p })
 		to.Close()
