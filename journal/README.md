@@ -46,6 +46,7 @@ Entries from before 0.7.0 name scripts in `test/known`. Those are now in `test/s
 | [roster](roster.md) | Each host holds one open request to each origin, which carries the roster. | Yes. Since [roster-differences](roster-differences.md) it carries only what changed. |
 | [roster-differences](roster-differences.md) | A host checks in with checksums of its roster, and returning hosts are not told of each other. | Yes. |
 | [connections](connections.md) | One package accepts and dials all connections, and strangers get a fixed share of descriptors. | Yes. |
+| [addresses](addresses.md) | A host ranks its addresses, offers several, chooses again when the network changes, and keeps its ID unless it could be a clone. | Yes. |
 | [drain](drain.md) | A draining host counts as down while it has VMs, and then leaves the grid. | Yes. |
 | [comparison](comparison.md) | Why Swarmboot differs from VMTorrent, virtman, Dragonfly and DADI. | Yes. |
 

@@ -65,6 +65,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Hosts whose disks or guests are failing: {{ $value }}. `swarmboot farm` says why."
+      - alert: SwarmbootHostsUnreachable
+        expr: min by (job) (swarmboot_farm_hosts{state="unreachable"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Hosts to which others cannot connect: {{ $value }}. `swarmboot farm` names them."
       - alert: SwarmbootHostsSlow
         expr: min by (job) (swarmboot_farm_hosts{state="slow"}) > 0
         for: 10m

@@ -71,6 +71,7 @@ tests:
       - {series: 'swarmboot_farm_hosts{job="farm",instance="o1",state="missing"}', values: 2x40}
       - {series: 'swarmboot_farm_hosts{job="farm",instance="o1",state="faulty"}', values: 1x40}
       - {series: 'swarmboot_farm_hosts{job="farm",instance="o1",state="slow"}', values: 1x40}
+      - {series: 'swarmboot_farm_hosts{job="farm",instance="o1",state="unreachable"}', values: 1x40}
       - {series: 'swarmboot_node_problems{job="hosts",instance="h1"}', values: 1x40}
       - {series: 'swarmboot_node_disk_free_bytes{job="hosts",instance="h1"}', values: 1e9x40}
       - {series: 'swarmboot_node_cache_bytes{job="hosts",instance="h1"}', values: 2e10x40}
@@ -94,6 +95,7 @@ tests:
           - {labels: '{alertname="SwarmbootHostsMissing"}', value: 1}
           - {labels: '{alertname="SwarmbootHostsFaulty"}', value: 1}
           - {labels: '{alertname="SwarmbootHostsSlow"}', value: 1}
+          - {labels: '{alertname="SwarmbootHostsUnreachable"}', value: 1}
           - {labels: '{alertname="SwarmbootKeysDue"}', value: 1}
           - {labels: '{alertname="SwarmbootNodeProblem",instance="h1"}', value: 1}
           - {labels: '{alertname="SwarmbootNodeDiskLow",instance="h1"}', value: 1}

@@ -92,7 +92,7 @@ func (f *farm) join(number int, silence time.Duration) *standIn {
 	quiet := slog.New(slog.DiscardHandler)
 	ring := must(f.ring.Trusting()) // Each has a copy, and so must learn of a revocation by itself.
 	s := &standIn{ring: ring, addr: fmt.Sprintf("127.251.%d.%d:7401", number/250, 1+number%250), started: time.Now(), client: must(originclient.NewClient(origins, ring, keys.Node))}
-	config := identity.Config{FS: vfs.OS, Path: fmt.Sprint(f.identities, "/", number), Addr: s.addr, Log: quiet, VMs: s.digests, Ephemeral: silence}
+	config := identity.Config{FS: vfs.OS, Path: fmt.Sprint(f.identities, "/", number), Location: identity.Location{Addr: s.addr}, Log: quiet, VMs: s.digests, Ephemeral: silence}
 	s.client.SpeakFor(identity.Open(config))
 	follower := originclient.Follower{Self: grid.Member{Addr: s.addr, Rack: fmt.Sprint("rack", number/20)}, Log: quiet, Report: s.report, StandIn: &f.crowd}
 	follower.OnAsk = func(context.Context, originapi.Ask) originapi.Reply { return originapi.Reply{Hot: &originapi.HotSet{}} }

@@ -178,7 +178,7 @@ func (f *farm) join(ctx context.Context) (clients []*originclient.Client, _ erro
 			return nil, err
 		}
 		addr := fmt.Sprintf("host%d.invalid:1", i)
-		client.SpeakFor(identity.Open(identity.Config{FS: vfs.OS, Path: f.path("host", i), Addr: addr, Log: quiet, VMs: func() []piece.Name { return nil }}))
+		client.SpeakFor(identity.Open(identity.Config{FS: vfs.OS, Path: f.path("host", i), Location: identity.Location{Addr: addr}, Log: quiet, VMs: func() []piece.Name { return nil }}))
 		joining.Add(1)
 		joined := sync.OnceFunc(joining.Done)
 		context.AfterFunc(ctx, joined)

@@ -28,7 +28,7 @@ const leastSilence = 5 * time.Second
 type nodeCommand struct {
 	dataFlag
 	Listen    string   `default:":7401" placeholder:"IP:PORT" help:"Where peers connect (default: ${default})."`
-	Advertise string   `placeholder:"HOST[:PORT]" help:"The address that peers dial (default: that of --listen, or else this machine's)."`
+	Advertise string   `placeholder:"HOST[:PORT]" help:"The address that peers dial (default: that of --listen, or else this machine's, as the network changes)."`
 	Origins   []string `required:"" placeholder:"HOST:PORT" help:"The origins."`
 	Key       string   `default:"/etc/swarmboot/swarm.key" placeholder:"FILE" help:"A node key or the farm key (default: ${default})."`
 	// Site keeps reads off the links between data centres. It is off because only the operator knows where those links are, and

@@ -56,7 +56,8 @@ func originMetrics(m *metrics, v dashboard.View) {
 	m.gauge("farm_failure_age_seconds", "The time since a guest's read or write last failed.", age(v.LastFailure))
 	m.gauge("farm_pause_age_seconds", "The time since a node last woke from a pause of over 2 s, in which it could time no read.", age(v.LastPause))
 	c := v.Counts
-	for state, count := range map[string]int{"ok": c.Up - c.Slow - c.Faulty, "slow": c.Slow, "faulty": c.Faulty, "missing": c.Missing, "drained": c.Drained} {
+	for state, count := range map[string]int{"ok": c.Up - c.Slow - c.Unreachable - c.Faulty, "slow": c.Slow, "unreachable": c.Unreachable,
+		"faulty": c.Faulty, "missing": c.Missing, "drained": c.Drained} {
 		m.gauge("farm_hosts", "Hosts that the origin knows.", count, label("state", state))
 	}
 	m.gauge("farm_vms", "VMs on hosts that are up.", v.Counts.VMs)

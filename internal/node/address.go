@@ -2,47 +2,180 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"swarmboot/internal/node/address"
+	"swarmboot/internal/node/identity"
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs"
+	"swarmboot/internal/swarm/grid"
 )
 
-// How long the start waits for the origins' names: the first time, and once an address has been found by them.
 const (
-	firstLookupTime = 15 * time.Second
-	laterLookupTime = 250 * time.Millisecond
+	// How long a choice waits for names: as a rule, and at a restart, for which guests may be waiting.
+	lookupTime  = 15 * time.Second
+	restartTime = 250 * time.Millisecond
+	// The machine's addresses are cheap to list. Routes and names change seldom, and every host would ask the name servers.
+	addressPoll = time.Second
+	routePoll   = time.Minute
+	// familyTime is how long after the start the host's last address may yet come, if the machine has only the other family's.
+	familyTime = 10 * time.Second
 )
 
-// advertised returns the address at which peers reach the listener.
-func (n *Node) advertised(listening *net.TCPAddr) (string, error) {
-	port := strconv.Itoa(listening.Port)
-	if n.config.Advertise != "" {
-		return completeAddress(n.config.Advertise, port)
+// locator works out the host's entry in the roster from the settings and the network. One goroutine uses it at a time.
+type locator struct {
+	config    *Config
+	started   time.Time
+	listening netip.AddrPort
+	last      *records.Hint[string] // the address that last led to an origin
+	seen      []address.Own         // at the last look
+	looked    time.Time
+	settled   bool // the last look found all that it needed
+}
+
+// location is a host's entry in the roster, and what its identity makes of that.
+type location struct {
+	self  grid.Member
+	where identity.Location
+}
+
+func (n *Node) newLocator(listening *net.TCPAddr) *locator {
+	at := netip.AddrPortFrom(listening.AddrPort().Addr().Unmap(), uint16(listening.Port))
+	return &locator{config: &n.config, started: n.started, listening: at, last: records.OpenHint[string](vfs.OS, n.path("address.json"), n.log)}
+}
+
+// chooses reports whether the node picks its own address. The operator gives it otherwise.
+func (l *locator) chooses() bool {
+	return l.config.Advertise == "" && l.listening.Addr().IsUnspecified()
+}
+
+// first is locate for a node that is starting. That must succeed even while the origins' names do not resolve.
+func (l *locator) first(ctx context.Context) (location, error) {
+	if !l.chooses() {
+		return l.locate(ctx, restartTime)
 	}
-	if !listening.IP.IsUnspecified() {
-		return listening.String(), nil
+	own, _ := address.List() // locate reports any failure
+	last, _ := netip.ParseAddr(l.last.Get())
+	return l.locate(ctx, startTime(own, last))
+}
+
+// startTime is how long a start waits for the origins' names. That is long only if the node has nothing else to choose by.
+func startTime(own []address.Own, last netip.Addr) time.Duration {
+	own = slices.DeleteFunc(slices.Clone(own), func(o address.Own) bool { return !o.Addr().IsGlobalUnicast() })
+	if _, stays := (address.Survey{Own: own}).Find(last); stays || len(own) < 2 {
+		return restartTime
 	}
-	usable, err := ownAddresses()
+	return lookupTime
+}
+
+func (l *locator) locate(ctx context.Context, timeout time.Duration) (location, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	l.looked = time.Now()
+	if l.chooses() {
+		return l.choose(ctx)
+	}
+	addr, err := completeAddress(cmp.Or(l.config.Advertise, l.listening.String()), strconv.Itoa(int(l.listening.Port())))
 	if err != nil {
-		return "", err
+		return location{}, err
 	}
-	last := records.OpenHint[string](vfs.OS, n.path("address.json"), n.log)
-	ip, sure := chooseAddress(usable, last.Get(), func(timeout time.Duration) string { return leadingTo(n.config.Origins, timeout) })
-	if !sure {
-		n.log.Warn("no route to an origin was found, so this host's address is a guess: set --advertise if it is wrong", "address", ip)
-	} else if ip != last.Get() {
-		last.Update(func(string) string { return ip })
-		last.Flush()
+	self := grid.Member{Addr: addr, Site: l.config.Site, Rack: l.config.Rack}
+	if l.settled = true; self.Rack == "" {
+		self.Rack = l.rackOf(ctx, addr)
 	}
-	return net.JoinHostPort(ip, port), nil
+	return location{self, identity.Location{Addr: addr}}, nil
+}
+
+// rackOf returns the subnet of an address that the operator gave, or else the listener's.
+func (l *locator) rackOf(ctx context.Context, addr string) string {
+	ips := address.Resolve(ctx, addr)
+	l.seen, _ = address.List() // without them there is no guess
+	l.settled = len(ips) > 0
+	s := address.Survey{Own: l.seen}
+	if _, err := netip.ParseAddrPort(addr); err != nil && slices.ContainsFunc(ips, netip.Addr.IsLoopback) && l.listening.Addr().IsUnspecified() {
+		// Debian gives a machine's own name a loopback address, which is not what peers find.
+		s, _ = address.Look(ctx, l.config.Origins)
+		return s.Choose(netip.Addr{}).Subnet()
+	}
+	slices.SortFunc(ips, netip.Addr.Compare) // a name server may give them in any order
+	own, _ := s.Find(append(ips, l.listening.Addr())...)
+	return own.Subnet()
+}
+
+func (l *locator) choose(ctx context.Context) (location, error) {
+	s, err := address.Look(ctx, l.config.Origins)
+	if err != nil {
+		return location{}, err
+	}
+	last, _ := netip.ParseAddr(l.last.Get())
+	choice := s.Choose(last)
+	awaitsLast := last.IsValid() && !s.HasFamilyOf(last) && time.Since(l.started) < familyTime
+	l.seen, l.settled = s.Own, len(s.Routes) > 0 && !awaitsLast
+	ip := cmp.Or(choice.Addr(), last)
+	if !ip.IsValid() {
+		return location{}, errors.New("this machine has no address that other hosts could dial: give --listen IP:PORT or --advertise")
+	} else if l.settled && choice.Routed && ip != last {
+		l.last.Update(func(string) string { return ip.String() })
+		l.last.Flush()
+	}
+	self := grid.Member{Addr: netip.AddrPortFrom(ip, l.listening.Port()).String(), Also: grid.JoinAlso(choice.Also), Site: l.config.Site,
+		Rack: cmp.Or(l.config.Rack, choice.Subnet())}
+	return location{self, identity.Location{Addr: self.Addr, Unsure: !l.settled, Near: func(addr string) identity.Nearness {
+		switch was, err := netip.ParseAddrPort(addr); {
+		case err != nil || was.Port() != l.listening.Port():
+			return identity.Elsewhere
+		case s.Has(was.Addr()):
+			return identity.StillThere
+		case s.LeasesBeside(was.Addr()):
+			return identity.NewLease
+		default:
+			return identity.Elsewhere
+		}
+	}}}, nil
+}
+
+// due reports whether the network may have changed since the last look.
+func (l *locator) due() bool {
+	own, err := address.List()
+	return !l.settled || time.Since(l.looked) > routePoll || err == nil && !slices.Equal(own, l.seen)
+}
+
+// awaitMove returns the host's next location, or false once the node is stopping.
+// While the network is down the host stays where it is, so a short outage moves no share.
+func (n *Node) awaitMove(from location) (location, bool) {
+	l := n.locator
+	if !l.chooses() && (n.config.Rack != "" || n.config.Advertise == "") {
+		return from, false
+	}
+	for retry.Sleep(n.ctx, addressPoll) {
+		if !l.due() {
+			continue
+		}
+		to, err := l.locate(n.ctx, lookupTime)
+		if err == nil && l.settled && n.ctx.Err() == nil && (to.self != from.self || from.where.Unsure && n.resolver.identity.Adrift()) {
+			return to, true
+		}
+	}
+	return from, false
+}
+
+// move puts the host in a new location. It must not be checked in meanwhile.
+func (n *Node) move(to location) {
+	from := n.self.Swap(&to.self)
+	n.log.Info("the network has changed", "addr", to.self.Addr, "also", to.self.Also, "rack", to.self.Rack, "was", from.Addr)
+	n.resolver.identity.Move(to.where, n.machine())
+	n.swarm.SetSelf(to.self.Addr)
+	n.setRoster(slices.DeleteFunc(slices.Clone(n.roster.Get()), func(m grid.Member) bool { return m.Addr == from.Addr }))
 }
 
 // CheckAdvertise reports whether other hosts could dial a Config.Advertise.
@@ -60,86 +193,4 @@ func completeAddress(address, defaultPort string) (string, error) {
 		return "", fmt.Errorf("other hosts cannot dial %.80q: --advertise takes HOST or HOST:PORT", address)
 	}
 	return net.JoinHostPort(host, port), nil
-}
-
-// chooseAddress takes the machine's only address, or the one that leads to an origin, or the one that last did.
-// The node must start even while the origins' names do not resolve, so failing those it guesses the first.
-func chooseAddress(usable []string, last string, leading func(timeout time.Duration) string) (ip string, sure bool) {
-	if len(usable) == 1 {
-		return usable[0], true
-	}
-	if slices.Contains(usable, last) {
-		return cmp.Or(leading(laterLookupTime), last), true
-	}
-	ip = leading(firstLookupTime)
-	return cmp.Or(ip, usable[0]), ip != ""
-}
-
-// ownAddresses lists those that other hosts might dial. Bridges for guests and containers come last,
-// since every machine gives those the same addresses.
-func ownAddresses() ([]string, error) {
-	interfaces, err := net.Interfaces()
-	if err != nil {
-		return nil, err
-	}
-	var usable, bridged []string
-	for _, device := range interfaces {
-		addresses, _ := device.Addrs() // one that has just gone has none
-		for _, address := range addresses {
-			switch network, ok := address.(*net.IPNet); {
-			case !ok || !network.IP.IsGlobalUnicast():
-			case strings.HasPrefix(device.Name, "virbr") || strings.HasPrefix(device.Name, "docker"):
-				bridged = append(bridged, network.IP.String())
-			default:
-				usable = append(usable, network.IP.String())
-			}
-		}
-	}
-	usable = append(usable, bridged...)
-	if len(usable) == 0 {
-		return nil, errors.New("this machine has no address that other hosts could dial: give --listen IP:PORT or --advertise")
-	}
-	return usable, nil
-}
-
-// leadingTo returns this machine's address on the way to the first origin whose name resolves, or "".
-func leadingTo(origins []string, timeout time.Duration) string {
-	found := make(chan string, len(origins))
-	for _, origin := range origins {
-		go func() {
-			// Connecting a UDP socket asks the routing table, and sends nothing.
-			conn, err := net.DialTimeout("udp", origin, timeout)
-			if err != nil {
-				found <- ""
-				return
-			}
-			defer conn.Close()
-			found <- conn.LocalAddr().(*net.UDPAddr).IP.String()
-		}()
-	}
-	for range origins {
-		if ip := <-found; net.ParseIP(ip).IsGlobalUnicast() {
-			return ip
-		}
-	}
-	return ""
-}
-
-// subnetOf returns this machine's subnet for the first of the addresses that is its own, or "". Most farms route
-// between racks, so a subnet is the best guess at a rack. Where the farm has only one, nothing is lost.
-// A subnet with no room for a second host says nothing of racks. Clouds and container networks give one to every machine.
-func subnetOf(addrs ...string) string {
-	own, _ := net.InterfaceAddrs() // without them there is no guess
-	for _, addr := range addrs {
-		host, _, _ := net.SplitHostPort(addr)
-		for _, address := range own {
-			if network, ok := address.(*net.IPNet); ok && network.IP.Equal(net.ParseIP(host)) {
-				if ones, bits := network.Mask.Size(); bits-ones <= 2 {
-					return ""
-				}
-				return (&net.IPNet{IP: network.IP.Mask(network.Mask), Mask: network.Mask}).String()
-			}
-		}
-	}
-	return ""
 }

@@ -112,7 +112,7 @@ func (h *host) remove(folder string) {
 
 func (h *host) start() {
 	h.node = must.Get(Start(h.config))
-	h.config.Listen = h.node.self.Addr
+	h.config.Listen = h.node.self.Load().Addr
 }
 
 func (h *host) restart() {

@@ -20,7 +20,7 @@ import (
 const firstRemembered = 16
 
 // openIdentity opens the host's own record of its identity and its images: see package identity. The disks must have been opened.
-func (n *Node) openIdentity() *identity.Host {
+func (n *Node) openIdentity(where identity.Location) *identity.Host {
 	first := identity.State{Removed: records.OpenHint[[]string](vfs.OS, n.path("removed.json"), n.log).Get()}
 	known := n.resolver.known.Get()
 	for _, k := range known[:min(len(known), firstRemembered)] {
@@ -29,10 +29,10 @@ func (n *Node) openIdentity() *identity.Host {
 		}
 	}
 	if len(known)+len(n.disks.Names()) > 0 {
-		first.Formerly = n.self.Addr
+		first.Formerly = where.Addr
 	}
 	return identity.Open(identity.Config{
-		FS: n.dir.Files, Path: n.path("host.json"), MarkPath: n.path("vms", ".mark"), Place: n.place(), Addr: n.self.Addr, Machine: n.machine(),
+		FS: n.dir.Files, Path: n.path("host.json"), MarkPath: n.path("vms", ".mark"), Place: n.place(), Location: where, Machine: n.machine(),
 		VMs: n.disks.Digests, Drained: func() bool { return n.drain.on.Load() && n.drainState(n.disks.Guests()) == grid.Drained },
 		Ephemeral: n.config.Ephemeral, First: first, Log: n.log,
 	})

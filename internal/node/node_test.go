@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/node/address"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/network"
 	"swarmboot/internal/platform/retry"
@@ -59,19 +61,33 @@ func TestTheSmallestCacheServesAnImage(t *testing.T) {
 	})
 }
 
+func advertised(t *testing.T, given string, listening *net.TCPAddr) (string, error) {
+	n := &Node{config: Config{Data: t.TempDir(), Advertise: given, Rack: "r"}, log: slog.New(slog.DiscardHandler)}
+	at, err := n.newLocator(listening).first(t.Context())
+	return at.self.Addr, err
+}
+
+func TestARackDefaultsToTheSubnetOfTheFirstOwnAddress(t *testing.T) {
+	for listening, want := range map[string]string{"127.0.0.1:7401": "127.0.0.0/8", "[::]:7401": ""} {
+		l := &locator{config: &Config{}, listening: netip.MustParseAddrPort(listening)}
+		if got := l.rackOf(t.Context(), "192.0.2.99:7401"); got != want {
+			t.Errorf("behind NAT, and listening at %s, the subnet is %q", listening, got)
+		}
+	}
+}
+
 func TestAdvertisedAddress(t *testing.T) {
 	listening := &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 7401}
 	for given, want := range map[string]string{
 		"": "127.0.0.1:7401", "host7": "host7:7401", "host7:80": "host7:80", "::1": "[::1]:7401", "[::1]:80": "[::1]:80",
 		":80": "", "host7:0": "", "host7:http": "", "[::]:80": "", "http://host7": "",
 	} {
-		if got, err := (&Node{config: Config{Advertise: given}}).advertised(listening); got != want || (err == nil) != (want != "") {
+		if got, err := advertised(t, given, listening); got != want || (err == nil) != (want != "") {
 			t.Errorf("%q gave %q, %v; want %q", given, got, err, want)
 		}
 	}
 	// Whether the machine has an address or not, peers must never be told to dial themselves.
-	n := &Node{config: Config{Data: t.TempDir()}, log: slog.New(slog.DiscardHandler)}
-	if got, err := n.advertised(&net.TCPAddr{IP: net.IPv6zero, Port: 7401}); err == nil {
+	if got, err := advertised(t, "", &net.TCPAddr{IP: net.IPv6zero, Port: 7401}); err == nil {
 		if !must.Get(net.ResolveTCPAddr("tcp", got)).IP.IsGlobalUnicast() {
 			t.Errorf("the default is %s", got)
 		}
@@ -88,13 +104,13 @@ func TestSlowNameServersDoNotChooseTheAddress(t *testing.T) {
 		{300 * time.Millisecond, "", own, true}, {10 * time.Second, "10.0.0.1", own, true},
 		{time.Hour, own, own, true}, {0, bridge, own, true}, {time.Hour, "", bridge, false},
 	} {
-		got, sure := chooseAddress([]string{bridge, own}, c.last, func(timeout time.Duration) string {
-			if timeout < c.lookup {
-				return ""
-			}
-			return own
-		})
-		if got != c.want || sure != c.sure {
+		s := address.Survey{Own: []address.Own{{Prefix: netip.MustParsePrefix(bridge + "/24")}, {Prefix: netip.MustParsePrefix(own + "/24"), Device: 1}}}
+		last, _ := netip.ParseAddr(c.last)
+		if s.Partial = startTime(s.Own, last) < c.lookup; !s.Partial {
+			s.Routes = []address.Route{{From: netip.MustParseAddr(own), To: netip.MustParseAddr("10.8.0.1")}}
+		}
+		choice := s.Choose(last)
+		if got, sure := choice.Addr().String(), choice.Routed; got != c.want || sure != c.sure {
 			t.Errorf("%+v: got %s, sure %v", c, got, sure)
 		}
 	}

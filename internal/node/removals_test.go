@@ -91,7 +91,7 @@ func TestADiskWhoseImageIsGoneIsRefusedUntilTheSameBytesArePublished(t *testing.
 		h, operator := f.newHost(), f.operator()
 		f.scribble(h.attach("vm", "rc"))
 		must.Get(h.Detach(t.Context(), nodeapi.Detach{VM: "vm", Keep: true}))
-		addr := h.node.self.Addr
+		addr := h.node.self.Load().Addr
 		h.kill()
 		must.Get(operator.Remove(t.Context(), []string{"rc"}))
 		eventually(t, "the host is forgotten", func() bool {

@@ -10,7 +10,7 @@ import (
 // startGauge measures the host's link. Like every other host, this one routes by the result only once it is in the origins' roster.
 func (n *Node) startGauge() {
 	n.gauge = speed.New(speed.Config{
-		Known: n.self.Mbit, View: n.swarm.View, Trial: n.swarm.Trial, Busy: n.calm.Busy,
+		Known: n.self.Load().Mbit, View: n.swarm.View, Trial: n.swarm.Trial, Busy: n.calm.Busy,
 		OnChange: func(mbit int) {
 			n.log.Info("measured the link", "mbit", mbit)
 			n.origins.ReportNow()

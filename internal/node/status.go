@@ -15,9 +15,9 @@ import (
 // Status describes the node.
 func (n *Node) Status(ctx context.Context) (nodeapi.Status, error) {
 	stats := n.swarm.Stats()
-	view := n.swarm.View()
+	view, self := n.swarm.View(), n.self.Load()
 	status := nodeapi.Status{
-		Version: n.config.Version, Addr: n.self.Addr, Site: n.self.Site, Rack: n.self.Rack, Started: n.started, Drain: n.drainState(n.disks.Guests()),
+		Version: n.config.Version, Addr: self.Addr, Site: self.Site, Rack: self.Rack, Started: n.started, Drain: n.drainState(n.disks.Guests()),
 		FromPeers: stats.FromPeers, FromOrigins: stats.FromOrigins, FromOtherRacks: stats.FromOtherRacks, Sent: stats.Sent,
 		Links: stats.Links, Cache: stats.Cache, Decoded: n.decoded.Stats(), Warming: n.warmer.names(), Origins: n.origins.CheckedIn(), Reads: n.reads.Reads(),
 		Pause: n.pauses.Last(), Placing: n.placer.Unfinished(), GuestBytes: n.dir.GuestBytes(), Mbit: n.gauge.Mbit(), Share: view.Part(view.Position()),
@@ -52,7 +52,7 @@ func (n *Node) report() originapi.Report {
 	report := originapi.Report{
 		Hostname: hostname, Key: n.config.Keys.Trust(), Drain: n.drainState(n.disks.Guests()), Mbit: n.gauge.Mbit(),
 		Started: n.started, FromPeers: stats.FromPeers, FromOrigins: stats.FromOrigins, Sent: stats.Sent,
-		Reads: n.reads.Reads(), Suspects: stats.Suspects, FailedWrites: n.reads.FailedWrites(), Pause: n.pauses.Last(),
+		Reads: n.reads.Reads(), Suspects: stats.Suspects, Unreachable: stats.Unreachable, FailedWrites: n.reads.FailedWrites(), Pause: n.pauses.Last(),
 	}
 	report.KeyStanding, report.Revoked = n.config.Keys.Standing(), n.config.Keys.RevocationSum()
 	report.SlowRead, report.Failed = n.reads.Latest()

@@ -93,7 +93,7 @@ func TestARelayShowsHostsOnlyWhatItsCallerMayShow(t *testing.T) {
 		defer leave()
 		joined, previews := make(chan struct{}), make(chan originapi.Preview, 8)
 		host := r.client(keys.Node, r.origins[1])
-		host.SpeakFor(identity.Open(identity.Config{FS: crashfs.New(1), Path: "/host.json", Addr: "host.invalid:1", Log: quiet,
+		host.SpeakFor(identity.Open(identity.Config{FS: crashfs.New(1), Path: "/host.json", Location: identity.Location{Addr: "host.invalid:1"}, Log: quiet,
 			VMs: func() []piece.Name { return nil }}))
 		join := sync.OnceFunc(func() { close(joined) })
 		following.Go(func() {

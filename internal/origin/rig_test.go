@@ -410,7 +410,7 @@ func (r *rig) host(number int, sites ...*site) *host {
 
 func (r *rig) hostOn(disk vfs.FS, number int, sites ...*site) *host {
 	h := &host{Client: r.client(keys.Node, sites...), addr: fmt.Sprintf("host%04d.invalid:1", number)}
-	h.identity = identity.Open(identity.Config{FS: disk, Path: "/host.json", Addr: h.addr, Log: quiet, Drained: h.drained.Load,
+	h.identity = identity.Open(identity.Config{FS: disk, Path: "/host.json", Location: identity.Location{Addr: h.addr}, Log: quiet, Drained: h.drained.Load,
 		VMs: func() (digests []piece.Name) {
 			h.with(func() {
 				for _, vm := range h.vms {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"swarmboot/internal/platform/gate"
+	"swarmboot/internal/swarm/grid"
 )
 
 const (
@@ -24,11 +25,13 @@ var dial = gate.Dial
 func (s *Swarm) connect(ctx context.Context, addr string, late chan net.Conn) (net.Conn, error) {
 	failed := make(chan error, 1)
 	s.tasks.Go(func() {
-		conn, err := dial(s.ctx, addr)
+		conn, err := dial(s.ctx, addr, grid.Alternatives(*s.members.Load(), addr)...)
 		if err != nil {
+			s.undialled.Store(addr, nil)
 			failed <- err
 			return
 		}
+		s.undialled.Delete(addr)
 		select {
 		case late <- conn:
 		case <-time.After(lateLife):

@@ -13,10 +13,10 @@ import (
 func DelayDials(t *testing.T, delay time.Duration) {
 	usual := dial
 	t.Cleanup(func() { dial = usual })
-	dial = func(ctx context.Context, addr string) (net.Conn, error) {
+	dial = func(ctx context.Context, addr string, also ...string) (net.Conn, error) {
 		if !retry.Sleep(ctx, delay) {
 			return nil, ctx.Err()
 		}
-		return usual(ctx, addr)
+		return usual(ctx, addr, also...)
 	}
 }

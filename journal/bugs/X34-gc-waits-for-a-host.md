@@ -36,3 +36,5 @@ The script `x34-readdressed-host-holds-images.sh` shows it. It gives `--grace 0`
 
 The host or the operator can now supply the fact that origins lack: see [departing-hosts](../departing-hosts.md). A host that runs `drain --leave`, or
 was started with `--ephemeral`, holds nothing back. The bug remains for a host that dies with neither.
+
+Since [addresses](../addresses.md), a new lease and a change while the node runs no longer make a new host.

@@ -81,7 +81,7 @@ func (f *farm) impostor(addr string, role keys.Role, answer misbehaviour) (strin
 func (f *farm) join(addr string) {
 	client, err := originclient.NewClient(strings.Split(f.Origins.Addrs(), ","), f.ring(), keys.Node)
 	f.must(err)
-	client.SpeakFor(identity.Open(identity.Config{FS: crashfs.New(1), Path: "/host.json", Addr: addr, VMs: func() []piece.Name { return nil }}))
+	client.SpeakFor(identity.Open(identity.Config{FS: crashfs.New(1), Path: "/host.json", Location: identity.Location{Addr: addr}, VMs: func() []piece.Name { return nil }}))
 	var following sync.WaitGroup
 	following.Go(func() {
 		client.Follow(f.t.Context(), originclient.Follower{Self: grid.Member{Addr: addr, Rack: "rack0"}, Log: slog.New(slog.DiscardHandler),

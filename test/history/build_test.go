@@ -47,7 +47,7 @@ var (
 		{"internal/image/index/builder.go", "shape: standardShape", `shape: map[bool]shape{false: standardShape, true: {4, 8, 4}}[piece.Plant == "small-pages"]`},
 		{"internal/disk/imagedisk/disk.go", "use(l.parts, lasting)", "piece.PlantedDawdle(); use(l.parts, lasting)"},
 		{"internal/disk/resident/arena.go", "s.pins.Load() == 0", `(s.pins.Load() == 0 || piece.Plant == "ignore-pins")`},
-		{"internal/node/identity/host.go", "state.Addr != config.Addr", `state.Addr != config.Addr && planted != "keep-id"`},
+		{"internal/node/identity/host.go", "away && !config.Location.Unsure", `away && !config.Location.Unsure && planted != "keep-id"`},
 		{"internal/node/identity/bulletin.go", "case id != state.ID:", `case id != state.ID || planted == "names-wait":`},
 		{"internal/origin/catalog/shelf.go", "case c.state.graceLeft(", `case planted == "forget-spared" || c.state.graceLeft(`},
 		{"internal/origin/catalog/doubt.go", "restart.Seq < name.Record.Seq", `restart.Seq < name.Record.Seq || planted == "no-trash"`},

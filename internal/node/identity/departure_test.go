@@ -13,7 +13,7 @@ import (
 )
 
 func ephemeralHost(vms ...piece.Name) *Host {
-	return Open(Config{FS: crashfs.New(1), Path: "/host.json", Addr: "h:1", VMs: func() []piece.Name { return vms }, Ephemeral: time.Hour, Log: quiet})
+	return Open(Config{FS: crashfs.New(1), Path: "/host.json", Location: Location{Addr: "h:1"}, VMs: func() []piece.Name { return vms }, Ephemeral: time.Hour, Log: quiet})
 }
 
 func TestAnEphemeralHostsSilenceCountsOnlyWhileTheFarmMissesIt(t *testing.T) {

@@ -147,5 +147,5 @@ func (f *farm) unseal(l *Host) {
 var quiet = slog.New(slog.DiscardHandler)
 
 func hostOn(disk *crashfs.FS, addr string, vms ...piece.Name) *Host {
-	return Open(Config{FS: disk, Path: "/host.json", Addr: addr, VMs: func() []piece.Name { return vms }, Log: quiet})
+	return Open(Config{FS: disk, Path: "/host.json", Location: Location{Addr: addr}, VMs: func() []piece.Name { return vms }, Log: quiet})
 }

@@ -32,10 +32,10 @@ type Config struct {
 	Path string
 	// MarkPath is a file beside the VMs' disks, which shows whether they are on the same volume as before.
 	MarkPath string
-	// A folder that turns up with another Place, Addr or Machine may be a copy, and so is another host.
-	Place   string
-	Addr    string
-	Machine Machine
+	// A folder that turns up with another Place, Location or Machine may be a copy, and so is another host.
+	Place    string
+	Location Location
+	Machine  Machine
 	// VMs lists what the host's disks stand on. A zero digest is a disk whose record cannot be read.
 	VMs func() []piece.Name
 	// Drained, if set, reports whether the host is out of service.
@@ -83,7 +83,7 @@ func (p *State) heedPardons() {
 
 // Host is a host's side of the catalogue. It is safe for concurrent use.
 type Host struct {
-	config Config
+	config Config // Move changes its Location and Machine, under saving and mu
 	run    string
 	// Each is taken before mu.
 	saving, stating sync.Mutex
@@ -91,6 +91,7 @@ type Host struct {
 	mu      sync.Mutex
 	state   State // its slices are replaced, never changed in place; it has no ID until the file has been read
 	unsaved bool
+	adrift  bool                // see Adrift
 	savedID string              // state.ID as on disk
 	leftID  string              // the ID whose Left is on disk
 	begun   bool                // this run is on disk
@@ -131,7 +132,8 @@ func (h *Host) load() error {
 	if err != nil {
 		return err
 	}
-	moved := state.Place != config.Place || state.Addr != "" && state.Addr != config.Addr || !config.Machine.follows(state.Machine) ||
+	away := !isAt(state, config.Location, config.Machine)
+	moved := state.Place != config.Place || away && !config.Location.Unsure || !config.Machine.follows(state.Machine) ||
 		state.Mark != "" && state.Mark != mark
 	staysAway := state.Left == catalog.WhileDrained && config.Drained != nil && config.Drained()
 	if len(state.Trail) >= maxTrailRuns { // it can no longer show what it has been through
@@ -141,7 +143,11 @@ func (h *Host) load() error {
 	defer h.mu.Unlock()
 	// Until it is saved, this run speaks as the end of the last, which the next one outranks and continues.
 	h.savedID, h.saved, h.trail, h.version = state.ID, state.Removed, state.Trail, state.Start+catalog.VersionsPerRun/2
-	state.Start, state.Trail, state.Addr, state.Machine, state.Mark = state.Start+catalog.VersionsPerRun, state.Trail.Started(), config.Addr, config.Machine, mark
+	state.Start, state.Trail, state.Mark = state.Start+catalog.VersionsPerRun, state.Trail.Started(), mark
+	// A guess does not replace the last address, with which the real one has yet to be compared.
+	if h.adrift = config.Location.Unsure && !moved && state.Addr != "" && state.Addr != config.Location.Addr; !h.adrift {
+		state.Addr, state.Machine = config.Location.Addr, config.Machine
+	}
 	h.state, h.unsaved = state, true
 	switch {
 	case state.ID == "" || moved || catalog.HasSecret(state.ID) && catalog.HostID(state.Secret) != state.ID:
@@ -171,8 +177,14 @@ func readMark(disk vfs.FS, path string) (string, error) {
 	return mark, nil
 }
 
-// ReadyToSpeak fails until the host's ID is on its disk. Origins would wait for ever for one that a restart had lost.
-func (h *Host) ReadyToSpeak() error { return h.await(func() bool { return true }) }
+// ReadyToSpeak fails until the host's ID is on its disk, and while the host is Adrift. Origins would wait for ever for an ID that a restart had lost.
+func (h *Host) ReadyToSpeak() error {
+	err := h.await(func() bool { return true })
+	if err == nil && h.Adrift() {
+		return errAdrift
+	}
+	return err
+}
 
 // ReadyToAttach also needs this run on the disk, so that a copy from before it cannot speak for the attach.
 func (h *Host) ReadyToAttach() error { return h.await(func() bool { return h.begun }) }

@@ -1,7 +1,5 @@
 package identity
 
-import "slices"
-
 // Machine is what a copy of a host's whole disk does not take along.
 type Machine struct {
 	// Boot changes when the kernel starts again, or the folder is on another device. It is empty if that is not known.
@@ -16,5 +14,5 @@ func (m Machine) follows(last Machine) bool {
 	if last.Boot == "" && len(last.Cards) == 0 { // stored before the file had this
 		return true
 	}
-	return m.Boot != "" && m.Boot == last.Boot || slices.ContainsFunc(m.Cards, func(card string) bool { return slices.Contains(last.Cards, card) })
+	return m.Boot != "" && m.Boot == last.Boot || m.sharesCard(last)
 }

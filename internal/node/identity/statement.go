@@ -34,7 +34,7 @@ func (h *Host) Statement() catalog.Caller {
 func (h *Host) survey() catalog.Statement {
 	// An image goes from not being removed to being taken, and then to having a VM. Read in that order, none is missed.
 	h.mu.Lock()
-	s := catalog.Statement{Run: h.run, Addr: h.config.Addr, Farm: h.state.Farm, Trail: h.trail, Ephemeral: h.config.Ephemeral}
+	s := catalog.Statement{Run: h.run, Addr: h.config.Location.Addr, Farm: h.state.Farm, Trail: h.trail, Ephemeral: h.config.Ephemeral}
 	left := h.state.Left != "" && h.leftID == h.state.ID
 	for _, origin := range slices.Sorted(maps.Keys(h.trash)) {
 		trash := h.trash[origin]

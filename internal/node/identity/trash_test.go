@@ -20,7 +20,7 @@ func TestWithNoRestartAnImageIsFreedOnceItsHostsHaveDoneWithIt(t *testing.T) {
 	gone := hostOn(crashfs.New(1), "gone:1")
 	must.Do(f.call(gone))
 	f.do(binding("rc"))
-	user := Open(Config{FS: crashfs.New(1), Path: "/host.json", Addr: "h:1", VMs: func() []piece.Name { return vms }, Log: quiet})
+	user := Open(Config{FS: crashfs.New(1), Path: "/host.json", Location: Location{Addr: "h:1"}, VMs: func() []piece.Name { return vms }, Log: quiet})
 	idle := hostOn(crashfs.New(1), "idle:1")
 	must.Pass(t, f.call(user), f.call(idle))
 	f.do(removal("rc"))
@@ -193,7 +193,7 @@ func TestOnlyTheSameMachineReleasesForAHost(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f, disk := newFarm(t), crashfs.New(1)
 			open := func(m Machine, vms ...piece.Name) *Host {
-				return Open(Config{FS: disk, Path: "/host.json", Addr: "h:1", Machine: m, VMs: func() []piece.Name { return vms }, Log: quiet})
+				return Open(Config{FS: disk, Path: "/host.json", Location: Location{Addr: "h:1"}, Machine: m, VMs: func() []piece.Name { return vms }, Log: quiet})
 			}
 			f.do(binding("rc"))
 			must.Do(f.call(open(c.before, rc)))

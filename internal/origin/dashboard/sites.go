@@ -13,6 +13,8 @@ func (c *Counts) add(h *host, state State) {
 	switch state {
 	case Slow:
 		c.Slow++
+	case Unreachable:
+		c.Unreachable++
 	case Faulty:
 		c.Faulty++
 	}

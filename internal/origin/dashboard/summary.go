@@ -81,7 +81,7 @@ func (w *Watcher) snapshot(query originapi.WatchQuery, key keys.Trust) (View, []
 	if query.Disks {
 		v.Disks, v.DiskLists = w.disks(query.Image), w.diskLists()
 	}
-	suspectedBy, warmth, sites, attached, up := map[string]int{}, map[string]Warmth{}, siteSums{}, 0, 0
+	complaints, warmth, sites, attached, up := map[string]complaints{}, map[string]Warmth{}, siteSums{}, 0, 0
 	for _, h := range w.hosts {
 		attached += len(h.vms)
 		v.add(h.Incidents)
@@ -95,7 +95,12 @@ func (w *Watcher) snapshot(query originapi.WatchQuery, key keys.Trust) (View, []
 			}
 		}
 		for _, suspect := range h.Report.Suspects {
-			suspectedBy[suspect]++
+			against := complaints[suspect]
+			against.suspected++
+			if slices.Contains(h.Report.Unreachable, suspect) {
+				against.undialled++
+			}
+			complaints[suspect] = against
 		}
 		countWarmth(warmth, h.Report.Images)
 	}
@@ -104,7 +109,7 @@ func (w *Watcher) snapshot(query originapi.WatchQuery, key keys.Trust) (View, []
 	vms, copies := append(make([]*VM, 0, len(w.ended)+attached), w.ended...), make([]VM, 0, attached)
 	for _, h := range w.hosts {
 		out := Host{Addr: h.Addr, Name: h.Report.Hostname, Site: h.Site, Rack: h.Rack, VMs: len(h.vms)}
-		out.State, out.Why = h.state(suspectedBy[h.Addr], accusers, key)
+		out.State, out.Why = h.state(complaints[h.Addr], accusers, key)
 		for _, vm := range h.vms {
 			copies = append(copies, *vm)
 			copied := &copies[len(copies)-1]
@@ -123,8 +128,11 @@ func (w *Watcher) snapshot(query originapi.WatchQuery, key keys.Trust) (View, []
 
 func (h *host) serves() bool { return !h.Down && h.Drain != grid.Drained }
 
+// complaints counts the neighbours that suspect a host, and those of them that cannot connect to it.
+type complaints struct{ suspected, undialled int }
+
 // state is the most pressing thing about a host, and why if that is trouble.
-func (h *host) state(suspectedBy, accusers int, originsKey keys.Trust) (State, string) {
+func (h *host) state(against complaints, accusers int, originsKey keys.Trust) (State, string) {
 	ago := func(t time.Time) time.Duration { return time.Since(t).Round(time.Second) }
 	var waiting time.Duration
 	for _, vm := range h.vms {
@@ -147,12 +155,14 @@ func (h *host) state(suspectedBy, accusers int, originsKey keys.Trust) (State, s
 		return OtherKey, mismatch
 	case h.Clash:
 		return Slow, "several hosts have this address: give each its own with --advertise"
+	case against.undialled >= accusers:
+		return Unreachable, fmt.Sprintf("%d of its neighbours cannot connect to it: check its firewall, or set --advertise", against.undialled)
 	case waiting > originapi.SlowRead:
 		return Slow, fmt.Sprintf("a read has waited for %s, on %s", Span(waiting), cmp.Or(strings.Join(h.Report.Awaited, " and "), "its disk, or no source can be reached"))
 	case time.Since(h.Paused) < health.Memory:
 		return Slow, fmt.Sprintf("its node was paused for %.0f s, %v ago", h.PausedFor.Seconds(), ago(h.Paused))
-	case suspectedBy >= accusers:
-		return Slow, fmt.Sprintf("suspected by %d of its neighbours", suspectedBy)
+	case against.suspected >= accusers:
+		return Slow, fmt.Sprintf("suspected by %d of its neighbours", against.suspected)
 	case time.Since(h.SlowRead) < health.Memory:
 		return Slow, fmt.Sprintf("a read took over 2 s, %v ago%s", ago(h.SlowRead), h.culprit())
 	case h.Drain == grid.Draining:

@@ -19,6 +19,9 @@ func (f Farm) WriteText(w io.Writer) {
 	defer table.Flush()
 	c := f.Counts
 	fmt.Fprintf(table, "hosts: %d up, %d of them slow, %d missing", c.Up, c.Slow, c.Missing)
+	if c.Unreachable > 0 {
+		fmt.Fprintf(table, ", %d unreachable", c.Unreachable)
+	}
 	if c.Faulty > 0 {
 		fmt.Fprintf(table, ", %d faulty", c.Faulty)
 	}

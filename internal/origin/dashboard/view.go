@@ -57,15 +57,16 @@ func (t *LastTrouble) add(host Incidents) {
 	}
 }
 
-// Counts sizes the farm. A host is Up, Missing or Drained. One that is Up may be Slow or Faulty.
+// Counts sizes the farm. A host is Up, Missing or Drained. One that is Up may be Slow, Unreachable or Faulty.
 type Counts struct {
-	Up      int `json:"hosts_up"`
-	Slow    int `json:"hosts_slow"`
-	Faulty  int `json:"hosts_faulty"`
-	Missing int `json:"hosts_missing"`
-	Drained int `json:"hosts_drained"` // whether they run or not
-	VMs     int `json:"vms"`           // attached to hosts that are up
-	Booting int `json:"booting"`
+	Up          int `json:"hosts_up"`
+	Slow        int `json:"hosts_slow"`
+	Unreachable int `json:"hosts_unreachable"`
+	Faulty      int `json:"hosts_faulty"`
+	Missing     int `json:"hosts_missing"`
+	Drained     int `json:"hosts_drained"` // whether they run or not
+	VMs         int `json:"vms"`           // attached to hosts that are up
+	Booting     int `json:"booting"`
 	// Waiting counts the reads in progress, and WaitingFor is the age of the oldest.
 	Waiting    int           `json:"reads_waiting"`
 	WaitingFor time.Duration `json:"waiting_ns"`
@@ -85,14 +86,15 @@ type State string
 
 // A host's states.
 const (
-	Missing  State = "missing"
-	Faulty   State = "faulty"
-	OtherKey State = "other-key" // it runs, and is not at the origin's step of a key rotation
-	Slow     State = "slow"
-	Drained  State = "drained"
-	Draining State = "draining"
-	Booting  State = "booting"
-	Up       State = "up"
+	Missing     State = "missing"
+	Faulty      State = "faulty"
+	OtherKey    State = "other-key"   // it runs, and is not at the origin's step of a key rotation
+	Unreachable State = "unreachable" // it is checked in, and other hosts cannot connect to it
+	Slow        State = "slow"
+	Drained     State = "drained"
+	Draining    State = "draining"
+	Booting     State = "booting"
+	Up          State = "up"
 )
 
 // Host is one host in a View.
@@ -102,7 +104,7 @@ type Host struct {
 	Site  string `json:"site"`
 	Rack  string `json:"rack"`
 	State State  `json:"state"`
-	Why   string `json:"why,omitempty"` // set if and only if it is Missing, Faulty, OtherKey or Slow
+	Why   string `json:"why,omitempty"` // set if and only if it is Missing, Faulty, OtherKey, Unreachable or Slow
 	VMs   int    `json:"vms"`
 }
 
@@ -124,9 +126,9 @@ type Image struct {
 	Release *Release `json:"release,omitempty"`
 }
 
-// Troubled lists the hosts that are faulty, have another key, are slow or are missing, in that order, so that a dead rack buries nothing.
+// Troubled lists the hosts that are faulty, have another key, are unreachable, are slow or are missing, in that order, so that a dead rack buries nothing.
 func (v View) Troubled() (hosts []Host) {
-	for _, state := range []State{Faulty, OtherKey, Slow, Missing} {
+	for _, state := range []State{Faulty, OtherKey, Unreachable, Slow, Missing} {
 		for _, h := range v.Hosts {
 			if h.State == state {
 				hosts = append(hosts, h)

@@ -26,9 +26,13 @@ func (f *Fleet) CheckIn(w http.ResponseWriter, r *http.Request) error {
 		checkStates(hello.Self.Drain, hello.Self.Stock), CheckCaller(hello.Caller)); err != nil {
 		return err
 	}
+	if err := grid.CheckAlso(hello.Self.Also); err != nil {
+		return serve.Refused("the host's further addresses: %w", err)
+	}
 	if err := f.greet(r.Context(), hello); err != nil {
 		return err
 	}
+	lastAddr := f.config.Catalog.Host(hello.Caller.ID).Addr
 	if err := f.Arrive(hello.Caller); err != nil {
 		f.config.Log.Warn("a host's data folder is a copy, or lacks its secret, so it takes a new ID", "addr", hello.Self.Addr, "id", hello.Caller.ID)
 		return err
@@ -52,6 +56,8 @@ func (f *Fleet) CheckIn(w http.ResponseWriter, r *http.Request) error {
 		if err := f.config.Roster.Join(hello); err != nil {
 			return err
 		}
+		f.unlistIfMoved(hello.Caller.ID, lastAddr)
+		defer f.unlistIfMoved(hello.Caller.ID, hello.Self.Addr)
 		defer f.unlistIfLeft(hello.Caller.ID)
 		defer func() { f.config.Roster.Leave(hello.Self.Addr, serve.LastHeard(ctx)) }()
 	}
@@ -59,6 +65,7 @@ func (f *Fleet) CheckIn(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	close(v.welcomed)
+	f.followMove(v)
 
 	var reader sync.WaitGroup
 	reader.Go(func() {

@@ -8,6 +8,7 @@
 //     of the host after a restart.
 //   - A host counts as down only once its departure is among the catalogue's news.
 //   - An address has one place in the roster. If two hosts claim it, the one that listens there gets it.
+//   - A host that changes its address keeps its ID, and its old address leaves the roster.
 //   - An ID that two running hosts have shown is refused for the rest of this run, so that both take new ones.
 //   - A roll call counts a host as heard only if it has answered since the call began.
 //

@@ -89,7 +89,7 @@ func (f *Fleet) followHosts(m *muster) {
 	}
 	f.config.Watcher.FollowDrains(drained)
 	for id, addr := range m.known {
-		if _, stays := now[id]; !stays && drained[addr] == nil {
+		if now[id] != addr && drained[addr] == nil {
 			delete(m.expected, addr)
 			f.Unlist(addr)
 		}

@@ -142,7 +142,8 @@ type Report struct {
 	Sent         int64        `json:"sent"`
 	Reads        Reads        `json:"reads"`
 	Suspects     []string     `json:"suspects,omitempty"`
-	VMs          []VM         `json:"vms,omitempty"` // kept ones too
+	Unreachable  []string     `json:"unreachable,omitempty"` // those of them to which it cannot connect
+	VMs          []VM         `json:"vms,omitempty"`         // kept ones too
 	FailedWrites int64        `json:"failed_writes,omitempty"`
 	Problem      string       `json:"problem,omitempty"` // with its disk
 	Pause        health.Pause `json:"pause,omitzero"`    // the node's last

@@ -3,7 +3,6 @@ package originclient
 import (
 	"cmp"
 	"context"
-	cryptorand "crypto/rand"
 	"encoding/json"
 	"errors"
 	"io"
@@ -72,7 +71,7 @@ type StandIn interface {
 // The origins then mark the host Down. OnRoster and OnImages are called one at a time.
 func (c *Client) Follow(ctx context.Context, f Follower) {
 	f.Log = cmp.Or(f.Log, slog.Default())
-	host := &following{Follower: f, client: c, run: cryptorand.Text(), merged: newMerger(f)}
+	host := &following{Follower: f, client: c, merged: newMerger(f)}
 	host.unheard.Store(int32(len(c.origins)))
 	var all sync.WaitGroup
 	for _, origin := range c.origins {
@@ -86,7 +85,6 @@ func (c *Client) Follow(ctx context.Context, f Follower) {
 type following struct {
 	Follower
 	client *Client
-	run    string
 	merged *merger
 	// unheard counts the origins that have yet to welcome this run.
 	unheard atomic.Int32
@@ -163,7 +161,8 @@ func (f *following) roster() ([]grid.Member, originapi.RosterSums) {
 }
 
 func (f *following) hello(origin string, returning bool, sums originapi.RosterSums) originapi.Hello {
-	hello := originapi.Hello{Self: f.Self, Run: f.run, Caller: f.client.host.Statement(), Origins: f.client.origins, Roster: sums, Identifies: f.Identifies}
+	caller := f.client.host.Statement()
+	hello := originapi.Hello{Self: f.Self, Run: caller.Run, Caller: caller, Origins: f.client.origins, Roster: sums, Identifies: f.Identifies}
 	if f.Report != nil {
 		report := f.Report()
 		hello.Self.Drain, hello.Self.Mbit, hello.Self.Stock = report.Drain, report.Mbit, report.Stock

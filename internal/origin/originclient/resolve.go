@@ -50,6 +50,9 @@ func (c *Client) resolve(ctx context.Context, ref catalog.Ref, staleOK bool) (Im
 	query := originapi.Query{Name: ref.Name, StaleOK: staleOK}
 	var before catalog.Pointer
 	if c.host != nil {
+		if err := c.host.ReadyToSpeak(); err != nil {
+			return Image{}, retry.Later(err)
+		}
 		query.By, before = new(c.host.Statement()), c.host.Pointer(ref.Name)
 	}
 	outcomes, err := gather(ctx, c, originapi.PathResolve, query, 1, func(first originapi.Answer) grace {

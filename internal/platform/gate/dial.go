@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,8 +28,17 @@ type names struct {
 
 var system = &names{lookup: func(ctx context.Context, host string) ([]string, error) { return network.Current.LookupHost(ctx, host) }}
 
-// Dial connects to HOST:PORT, with no keep-alive: both protocols ping.
-func Dial(ctx context.Context, addr string) (net.Conn, error) { return system.dial(ctx, addr) }
+// Dial connects to HOST:PORT, with no keep-alive: both protocols ping. It tries any further IP addresses after the host's own.
+func Dial(ctx context.Context, addr string, also ...string) (net.Conn, error) {
+	return system.dial(ctx, addr, also...)
+}
+
+// Addresses returns the IP addresses that Dial would try for HOST:PORT, or none if they are not found before ctx ends.
+func Addresses(ctx context.Context, addr string) []string {
+	host, _, _ := net.SplitHostPort(addr)
+	found, _ := system.addresses(ctx, host)
+	return found
+}
 
 // Learn looks up the names that have never been resolved, so that a time limit can start afterwards. Dial reports any failure.
 func Learn(ctx context.Context, addrs ...string) { system.learn(ctx, addrs) }
@@ -80,7 +90,7 @@ func (n *names) learn(ctx context.Context, addrs []string) {
 	lookups.Wait()
 }
 
-func (n *names) dial(ctx context.Context, addr string) (net.Conn, error) {
+func (n *names) dial(ctx context.Context, addr string, also ...string) (net.Conn, error) {
 	host, port, err := net.SplitHostPort(addr)
 	if err != nil {
 		return nil, err
@@ -89,7 +99,7 @@ func (n *names) dial(ctx context.Context, addr string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return race(ctx, addresses, port)
+	return race(ctx, slices.Concat(addresses, also), port)
 }
 
 // race returns the first connection to any of the addresses. Each is tried when the one before it has failed or had its head start.

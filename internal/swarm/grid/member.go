@@ -9,6 +9,8 @@ import (
 // Member is one host of the roster.
 type Member struct {
 	Addr string `json:"addr"` // host:port; also the host's identity
+	// Also has further IP addresses at the same port, for peers that cannot connect to Addr: see JoinAlso.
+	Also string `json:"also,omitempty"`
 	Site string `json:"site,omitempty"`
 	Rack string `json:"rack"`
 	// Mbit is how fast the host has found that it can send, in megabits a second, or 0 if it does not know.

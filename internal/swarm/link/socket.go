@@ -190,11 +190,15 @@ func (s *socket) backlog() (atCard, inSocket int) {
 	return atCard, inSocket
 }
 
-// acknowledged reports that the socket is open, and that TCP is not retransmitting on it or has had data in the last second.
+// acknowledged reports that the socket is open, and that TCP can send on it without retransmitting or has had data in the last second.
 func (s *socket) acknowledged() (ok bool) {
 	s.control(func(fd int) {
 		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-		ok = err == nil && (info.Retransmits == 0 || info.Last_data_recv < 1000)
+		if err == nil {
+			// Once its own address or its route has gone, a socket sends nothing, and so has nothing to retransmit.
+			unsendable := info.Probes > 0 && info.Notsent_bytes > 0 && info.Snd_wnd > 0
+			ok = info.Retransmits == 0 && !unsendable || info.Last_data_recv < 1000
+		}
 	})
 	return ok
 }

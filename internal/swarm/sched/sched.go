@@ -141,6 +141,9 @@ func New(config Config, world World) *Scheduler {
 	return s
 }
 
+// SetSelf changes the host's address. A SetGrid must follow.
+func (s *Scheduler) SetSelf(addr string) { s.config.Self = addr }
+
 // SetGrid replaces the roster. Requests in flight keep their routes.
 func (s *Scheduler) SetGrid(g *grid.Grid) {
 	s.begin()

@@ -1,9 +1,7 @@
 #!/usr/bin/env bash
 # N2619: help node (--rack defaults to the host's subnet) and deploy.md (leave the rack out if each has its own subnet): a host that sets
-# --advertise to its own name has no rack, and nothing warns. All such hosts count as one rack, so pieces cross between racks many times.
-# Cause: subnetOf (internal/node/address.go) compares the machine's addresses with the name, and never looks that up.
+# --advertise to its own name must have its subnet as its rack. All such hosts once counted as one rack.
 # CONTROL=1 advertises the same address as a number.
-# Open bug.
 . "${LIB:?}/preamble.bash"
 . "$LIB/machines.bash"
 machine o 10.0.0.1/24; machine h1 10.0.0.11/24
@@ -12,5 +10,4 @@ echo 'origins = ["10.0.0.1:7400"]' >sb.toml; origin_on o; wait_for on o "$SB" im
 node_on h1 --advertise "$([ "$CONTROL" = 1 ] && echo 10.0.0.11 || echo host1)"
 rack=$("$SB" status --data h1 --json | jq -r '.rack // ""') || broken status
 [ "$rack" = 10.0.0.0/24 ] && right "the rack is $rack"
-grep -qE 'WARN.*--rack' h1.log && right "the node asks for --rack"
 wrong "the host is in 10.0.0.0/24, and its rack is \"$rack\""

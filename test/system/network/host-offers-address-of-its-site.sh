@@ -1,10 +1,7 @@
 #!/usr/bin/env bash
 # N2617: R7, and deploy.md (hosts fetch from their own site's hosts; every host lists all origins): a site's hosts share a network with their
-# origin, and each has a tunnel to another site's origin. Most or all offer their tunnels' addresses, which no peer can reach, with
-# no warning. The choice is a race, so a restart may make the other one, and leave a missing host behind.
-# Cause: leadingTo (internal/node/address.go) takes the route to whichever origin's address is found first, whatever its site, and
-# chooseAddress puts that before the address that the host last had. CONTROL=1 gives the hosts only the near origin.
-# Open bug.
+# origin, and each has a tunnel to another site's origin. None may offer its tunnel's address, which no peer can reach.
+# CONTROL=1 gives the hosts only the near origin.
 . "${LIB:?}/preamble.bash"
 . "$LIB/machines.bash"
 machine o 10.0.0.1/24; machine far; ip -n far addr add 100.64.100.1/32 dev lo
@@ -18,5 +15,4 @@ only=(); [ "$CONTROL" = 0 ] || only=(--origins near:7400)
 for i in 1 2 3 4; do machine h$i 10.0.0.1$i/24; tunnel h$i $i; node_on h$i --site a "${only[@]}"; done
 formed h1 h2 h3 h4; storm h1 h2 h3 h4
 [ $COPIES -lt 150 ] && ! hosts | grep -q 100.64 && right "the site's origin sent $COPIES% of the image"
-grep -qE 'WARN.*--advertise' h?.log && right "the nodes warn of their choice"
 wrong "the site's origin sent $COPIES% of the image to four hosts: $(hosts)"

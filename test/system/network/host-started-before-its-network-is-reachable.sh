@@ -1,9 +1,7 @@
 #!/usr/bin/env bash
 # N2616: hosts share pieces without --advertise. Two nodes start while their machines have only Docker's bridge, and the network comes
-# up afterwards. They go on offering the bridge's address, which no other host can reach, and give no warning at their start.
-# Cause: chooseAddress (internal/node/address.go) is sure of a machine's only address, and the node never chooses again.
+# up afterwards. They must not go on offering the bridge's address, which no other host can reach.
 # CONTROL=1 brings the network up first.
-# Open bug.
 . "${LIB:?}/preamble.bash"
 . "$LIB/machines.bash"
 machine o 10.0.0.1/24; printf 'origins = ["10.0.0.1:7400"]\n' >sb.toml

@@ -1,10 +1,7 @@
 #!/usr/bin/env bash
-# N2615: R7 (a piece leaves the origins about once): hosts have a fixed IPv6 address and, as with use_tempaddr=2, a temporary one. Each offers
-# the temporary one. Once that has expired, by default after a week and here after 14 s, no host can reach another, and each reads the
-# whole image from the origin. Each restart then also makes a new host, and the old one holds back gc.
-# Cause: leadingTo (internal/node/address.go) takes the source address that the kernel prefers for outgoing connections, and only once.
+# N2615: R7 (a piece leaves the origins about once): hosts have a fixed IPv6 address and, as with use_tempaddr=2, a temporary one. They must
+# go on sharing once that has expired, by default after a week and here after 14 s.
 # CONTROL=1 gives the hosts no temporary addresses.
-# Open bug.
 . "${LIB:?}/preamble.bash"
 . "$LIB/machines.bash"
 has_temporary() { ip -n "$1" -6 addr show temporary -tentative | grep inet6; }

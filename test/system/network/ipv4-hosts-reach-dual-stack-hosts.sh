@@ -1,10 +1,7 @@
 #!/usr/bin/env bash
-# N2618: R7: six hosts share one IPv4 network, three of them also have IPv6, and the origin's name has both kinds of address. Those three offer
-# only their IPv6 addresses, which the others cannot dial. The origin sends up to half as much again, and `farm` calls the three sound hosts slow,
-# with no hint of the cause.
-# Cause: a host has one address, and leadingTo (internal/node/address.go) takes the family that the resolver lists first.
+# N2618: R7: six hosts share one IPv4 network, three of them also have IPv6, and the origin's name has both kinds of address. Those three once
+# offered only their IPv6 addresses, which the others cannot dial. The origin must send one copy, and `farm` must call no host slow.
 # CONTROL=1 gives the origin's name only its IPv4 address.
-# Open bug.
 . "${LIB:?}/preamble.bash"
 . "$LIB/machines.bash"
 machine o 10.0.0.1/24 2001:db8::1/64
@@ -14,5 +11,4 @@ echo 'origins = ["origin:7400"]' >sb.toml; origin_on o; publish_rc1
 for i in 1 2 3 4 5 6; do node_on h$i --rack r1; done
 formed h1 h2 h3 h4 h5 h6; storm h1 h2 h3 h4 h5 h6
 [ $COPIES -lt 110 ] && ! hosts | grep -qE '\]:7401 slow' && right "the origin sent $COPIES% of the image"
-on o "$SB" farm | grep -qE 'IPv[46]|--advertise' && right "farm names the cause"
 wrong "the origin sent $COPIES% of the image: $(hosts)"
