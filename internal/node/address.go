@@ -90,7 +90,8 @@ func (l *locator) locate(ctx context.Context, timeout time.Duration) (location, 
 		return location{}, err
 	}
 	self := grid.Member{Addr: addr, Site: l.config.Site, Rack: l.config.Rack}
-	if l.settled = true; self.Rack == "" {
+	l.settled = true
+	if self.Rack == "" {
 		self.Rack = l.rackOf(ctx, addr)
 	}
 	return location{self, identity.Location{Addr: addr}}, nil

@@ -145,7 +145,8 @@ func (h *Host) load() error {
 	h.savedID, h.saved, h.trail, h.version = state.ID, state.Removed, state.Trail, state.Start+catalog.VersionsPerRun/2
 	state.Start, state.Trail, state.Mark = state.Start+catalog.VersionsPerRun, state.Trail.Started(), mark
 	// A guess does not replace the last address, with which the real one has yet to be compared.
-	if h.adrift = config.Location.Unsure && !moved && state.Addr != "" && state.Addr != config.Location.Addr; !h.adrift {
+	h.adrift = config.Location.Unsure && !moved && state.Addr != "" && state.Addr != config.Location.Addr
+	if !h.adrift {
 		state.Addr, state.Machine = config.Location.Addr, config.Machine
 	}
 	h.state, h.unsaved = state, true
