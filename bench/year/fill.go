@@ -37,6 +37,7 @@ type history struct {
 	pieces  int  // of each image
 	fresh   int  // of those, in each image after the first
 	commits bool // all images but the first are commits
+	sharing int  // how many images share a pack, if more than one
 }
 
 func imageName(i int) string { return fmt.Sprintf("rc%05d", i) }
@@ -44,6 +45,9 @@ func imageName(i int) string { return fmt.Sprintf("rc%05d", i) }
 // store returns the folder of a store with the history, and makes it if no earlier run has. It has only what 0.6.0 would have written.
 func (h history) store() string {
 	dir := filepath.Join(*stores, fmt.Sprintf("%dx%d+%d-in-%d-%v", h.images, h.pieces, h.fresh, *runs, h.commits))
+	if h.sharing > 1 {
+		dir += fmt.Sprint("-by-", h.sharing)
+	}
 	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
 		log.Print("making ", dir)
 		f := filler{history: h, dir: dir + ".partial", refs: make([]piece.Ref, h.pieces), random: rand.New(rand.NewPCG(1, 2))}
@@ -71,18 +75,23 @@ func (f *filler) fill() {
 		check(os.MkdirAll(filepath.Join(f.dir, folder), 0o755))
 	}
 	var parent piece.Name
-	for i := range f.images {
-		record := store.Record{Name: imageName(i), Digest: f.nextImage(), Size: int64(f.pieces) * stride, Parent: parent,
-			Published: time.Now().UTC(), Seq: uint64(i + 1), Unranked: true, Codec: "lz4", Commit: f.commits && i > 0}
-		body := must(json.Marshal(record)) // Store.Bind would check the whole image
-		file := fmt.Appendf(nil, `{"version":1,"record":%s,"sha256":"%s"}`, body, piece.Sum(body))
-		check(os.WriteFile(filepath.Join(f.dir, "images", record.Name+".json"), file, 0o644))
-		parent = record.Digest
+	for batch := range slices.Chunk(span(0, f.images), max(1, f.sharing)) {
+		check(f.pack(func(w *store.Writer) error {
+			for _, i := range batch {
+				record := store.Record{Name: imageName(i), Digest: f.nextImage(w), Size: int64(f.pieces) * stride, Parent: parent,
+					Published: time.Now().UTC(), Seq: uint64(i + 1), Unranked: true, Codec: "lz4", Commit: f.commits && i > 0}
+				body := must(json.Marshal(record)) // Store.Bind would check the whole image
+				file := fmt.Appendf(nil, `{"version":1,"record":%s,"sha256":"%s"}`, body, piece.Sum(body))
+				check(os.WriteFile(filepath.Join(f.dir, "images", record.Name+".json"), file, 0o644))
+				parent = record.Digest
+			}
+			return nil
+		}))
 	}
 }
 
-// nextImage stores an image's new pieces and pages, and returns its digest.
-func (f *filler) nextImage() (digest piece.Name) {
+// nextImage stores an image's new pieces and pages, and returns its digest. The pieces that fill further packs get their own writers.
+func (f *filler) nextImage(w *store.Writer) piece.Name {
 	var changed []int
 	if f.made == 0 {
 		changed = span(0, f.pieces)
@@ -104,14 +113,8 @@ func (f *filler) nextImage() (digest piece.Name) {
 			return f.pack(func(w *store.Writer) error { return f.addPieces(w, part, first+uint64(i+1)*packPieces) })
 		})
 	}
-	check(f.pack(func(w *store.Writer) (err error) {
-		if err := errors.Join(f.addPieces(w, parts[0], first), packs.Wait()); err != nil {
-			return err
-		}
-		digest, err = f.addIndex(w, changed)
-		return err
-	}))
-	return digest
+	check(errors.Join(f.addPieces(w, parts[0], first), packs.Wait()))
+	return must(f.addIndex(w, changed))
 }
 
 func span(first, count int) []int {

@@ -20,13 +20,14 @@ import (
 )
 
 var (
-	stores = flag.String("stores", "", "keep the stores here for the next run (default: a temporary folder)")
-	sizes  = flag.String("sizes", "0.1,1", "the sizes to measure")
-	only   = flag.String("only", "publish,upkeep,backup,commit,names,huge,join", "the trials to run; also there: year")
-	rounds = flag.Int("rounds", 1, "how often the builds take turns")
-	logs   = flag.String("logs", "", "keep the daemons' logs here")
-	scale  = flag.Float64("new", 0.04, "the share of a release's pieces that are new, in upkeep, backup and year")
-	runs   = flag.Int("runs", 4, "the stretches in which a release's new pieces lie; few let releases share most of their index pages")
+	stores  = flag.String("stores", "", "keep the stores here for the next run (default: a temporary folder)")
+	sizes   = flag.String("sizes", "0.1,1", "the sizes to measure")
+	only    = flag.String("only", "publish,upkeep,backup,commit,names,huge,join", "the trials to run; also there: year")
+	rounds  = flag.Int("rounds", 1, "how often the builds take turns")
+	logs    = flag.String("logs", "", "keep the daemons' logs here")
+	scale   = flag.Float64("new", 0.04, "the share of a release's pieces that are new, in upkeep, backup and year")
+	sharing = flag.Int("sharing", 16, "how many commits share a pack, in names; real ones have a pack each, with which 0.6.0 starts too slowly to measure")
+	runs    = flag.Int("runs", 4, "the stretches in which a release's new pieces lie; few let releases share most of their index pages")
 )
 
 var trials = map[string]func(*trial){

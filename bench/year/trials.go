@@ -130,7 +130,7 @@ func (t *trial) commit() {
 // names measures two origins and a host with 50,000 commits of a tiny image, and with 500.
 func (t *trial) names() {
 	for _, count := range []int{500, t.scaled(50_000)} {
-		h := history{images: count, pieces: 4, fresh: 1, commits: true}
+		h := history{images: count, pieces: 4, fresh: 1, commits: true, sharing: *sharing}
 		t.subject = fmt.Sprintf("%d names", count)
 		t.open(h.store(), 2, 1)
 		t.reportTime("from the first start until all can be tagged", t.startOrigins(), nil)

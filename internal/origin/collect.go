@@ -24,7 +24,7 @@ func (o *Origin) giveRoll(r *http.Request, _ struct{}) (roll originapi.Roll, err
 	o.awaitHosts(ctx)
 	if err := o.confirm(ctx); err != nil {
 		return roll, err
-	} else if err := errors.Join(o.shelf.Look(), o.shelf.TakeStrays(ctx)); err != nil {
+	} else if err := errors.Join(o.shelf.LookAtAll(), o.shelf.TakeStrays(ctx)); err != nil {
 		return roll, err
 	}
 	roll.Summary, roll.Run = o.catalog.Summary(), o.farm.run
@@ -56,7 +56,7 @@ func (o *Origin) collect(r *http.Request, c originapi.Collection) (report store.
 	o.shelf.CompareAnew()
 	if err := o.confirm(ctx); err != nil {
 		return report, err
-	} else if err := errors.Join(o.shelf.Bury(), o.shelf.Look()); err != nil {
+	} else if err := errors.Join(o.shelf.Bury(), o.shelf.LookAtAll()); err != nil {
 		return report, err
 	}
 	unreadable, err := o.store.UnreadableRemoved()
@@ -81,7 +81,11 @@ func (o *Origin) collect(r *http.Request, c originapi.Collection) (report store.
 }
 
 func (o *Origin) list(r *http.Request, query originapi.ListQuery) (catalog.Inventory, error) {
-	if err := o.shelf.Look(); err != nil {
+	look := o.shelf.Look
+	if query.CatchUp {
+		look = o.shelf.LookAtAll
+	}
+	if err := look(); err != nil {
 		return catalog.Inventory{}, retry.Later(err) // an origin whose disk has failed is as good as down
 	}
 	doubt := o.checkList(r.Context(), query)

@@ -24,12 +24,17 @@ type memberReports struct {
 // askAfter describes another member.
 func (o *Origin) askAfter(addr string) dashboard.Origin {
 	o.condition.asking.Store(addr, time.Now())
-	views, err := originclient.Watch[dashboard.View](o.ctx, o.peers.control(addr), originapi.WatchQuery{Brief: true})
+	seq := o.catalog.Summary().Seq // before the receipt, so that whoever has that has these images
+	views, err := originclient.Watch[dashboard.View](o.ctx, o.peers.control(addr), originapi.WatchQuery{Brief: true, As: o.catalog.Receipt()})
 	if err != nil { // the client calls every member an origin
 		return dashboard.Origin{Addr: addr, Health: dashboard.Health{Problems: []string{strings.TrimPrefix(err.Error(), "origin "+addr+": ")}}}
 	}
 	o.condition.asking.Delete(addr)
-	return views[addr].Origin(addr)
+	member := views[addr].Origin(addr)
+	if member.AllBut != nil {
+		member.AllBut.UpTo = seq
+	}
+	return member
 }
 
 // overdue reports whether a member has fallen silent. That shows at once, and is a problem only when the call has failed.

@@ -52,12 +52,11 @@ func (o *Origin) startWatching(dir string) {
 	o.tasks.GoEvery(askPeriod, "try the log", o.tryLog)
 }
 
-// tryStore measures the store, lists the images, and reads a piece of the newest.
+// tryStore measures the store, reviews its records, and reads a piece of the newest image.
 func (o *Origin) tryStore() error {
 	o.condition.storeBytes.Store(o.store.Size())
-	images, err := o.store.Images()
-	if err == nil && len(images) > 0 {
-		newest := slices.MaxFunc(images, store.OldestFirst)
+	err := o.store.ReviewRecords()
+	if newest, exists := o.store.Newest(); err == nil && exists {
 		_, err = o.replica.Read(newest.Digest)
 		if err != nil {
 			if _, gone := o.store.Image(newest.Name); errors.Is(gone, store.ErrRemoved) {

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"net/http"
+	"slices"
 	"time"
 
 	"swarmboot/internal/origin/catalog"
@@ -30,8 +31,22 @@ func (o *Origin) correct(images []catalog.Listing) []catalog.Listing {
 	return o.replica.Correct(images)
 }
 
-func (o *Origin) giveStock(*http.Request, struct{}) (originapi.Stock, error) {
-	stock := o.replica.Stock()
+// Unheld lists those of Images that this origin does not hold, without a look at the others.
+// It cannot, unless the catalogue's latest change is that of a receipt, and the store has been counted.
+func (o *Origin) Unheld(as catalog.Receipt) (_ []catalog.Listing, known bool) {
+	digests, counted := o.replica.NotWhole()
+	doubtful := o.uploads.Unread()
+	for _, digest := range digests {
+		for _, record := range o.store.NamesOf(digest) {
+			doubtful = append(doubtful, record.Name)
+		}
+	}
+	images, current := o.catalog.UnheldListings(as, doubtful)
+	return slices.DeleteFunc(o.correct(images), func(image catalog.Listing) bool { return image.Held }), counted && current && !o.witness
+}
+
+func (o *Origin) giveStock(_ *http.Request, query originapi.StockQuery) (originapi.Stock, error) {
+	stock := o.replica.Stock(query)
 	stock.Reread = o.uploads.Reread()
 	return stock, nil
 }

@@ -56,13 +56,13 @@ func (o *Origin) replicaConfig(scrubPause time.Duration) replica.Config {
 	return replica.Config{
 		Store: o.store, Library: o.library, Catalog: o.catalog, Member: asMember{o}, Others: o.others, Guests: o.guests,
 		Recording: func(record store.Record) func() { return o.uploads.NoteRecording(record) },
-		Look:      o.shelf.Look, Tasks: o.tasks, Log: o.log, ScrubPause: scrubPause,
+		Recorded:  o.shelf.TakeChanges, Tasks: o.tasks, Log: o.log, ScrubPause: scrubPause,
 	}
 }
 
 func (o *Origin) ingestConfig() ingest.Config {
 	return ingest.Config{
-		Store: o.store, FS: sharedFiles{o.disk}, Dir: o.dir, Library: o.library, Catalog: o.catalog, IsRelease: o.isRelease,
+		Store: o.store, FS: sharedFiles{o.disk}, Dir: o.dir, Library: o.library, Catalog: o.catalog,
 		Member: asMember{o}, Replica: o.replica, Shelf: o.shelf, Roster: o.roster, Others: o.others, Keys: o.peers.ring,
 		Guests: o.guests, Tasks: o.tasks, Log: o.log,
 	}

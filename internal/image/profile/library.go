@@ -31,6 +31,7 @@ type Library struct {
 	disk vfs.FS
 	dir  string
 	*planner
+	log changeLog
 
 	shelvesMu sync.Mutex // no shelf is locked under it
 	shelves   map[piece.Name]*shelf
@@ -52,12 +53,12 @@ type shelf struct {
 
 // OpenLibrary opens or creates the library in dir. One process at a time may use it.
 // Only releases get their plans compiled unasked.
-func OpenLibrary(disk vfs.FS, dir string, st *store.Store, isRelease func(store.Record) bool) (*Library, error) {
+func OpenLibrary(disk vfs.FS, dir string, st *store.Store, releases func() []store.Record) (*Library, error) {
 	if err := makeDir(disk, dir); err != nil {
 		return nil, fmt.Errorf("opening the boot profiles: %w", err)
 	}
-	l := &Library{disk: disk, dir: dir, shelves: map[piece.Name]*shelf{}}
-	l.planner = newPlanner(st, l.sample, isRelease)
+	l := &Library{disk: disk, dir: dir, shelves: map[piece.Name]*shelf{}, log: changeLog{last: map[piece.Name]uint64{}}}
+	l.planner = newPlanner(st, l.sample, releases)
 	return l, nil
 }
 
@@ -125,9 +126,8 @@ func (l *Library) Prune(keep []piece.Name) error {
 	if err != nil {
 		return err
 	}
-	stored := familyOf(records)
 	for digest := range digests {
-		if _, ok := stored[digest]; !ok && !slices.Contains(keep, digest) {
+		if len(l.store.NamesOf(digest)) == 0 && !slices.Contains(keep, digest) {
 			err = errors.Join(err, l.bequeath(digest, records), l.drop(digest))
 		}
 	}

@@ -21,10 +21,13 @@ import (
 	"swarmboot/test/poll"
 )
 
-func isRelease(r store.Record) bool { return !r.Commit }
+func (f *fixture) releases() []store.Record {
+	images, _ := f.store.Images()
+	return slices.DeleteFunc(images, func(r store.Record) bool { return r.Commit })
+}
 
 func (f *fixture) library(disk vfs.FS) *Library {
-	l := must.Get(OpenLibrary(disk, "profiles", f.store, isRelease))
+	l := must.Get(OpenLibrary(disk, "profiles", f.store, f.releases))
 	f.Cleanup(l.Close)
 	return l
 }
@@ -178,7 +181,7 @@ func TestConfirmedBootsSurviveEveryCrashAndError(t *testing.T) {
 	m := f.publish("a", noParent, count(0, 100))
 	run := func(disk *crashfs.FS) {
 		confirmed := map[string]int{}
-		if l, err := OpenLibrary(disk, "profiles", f.store, isRelease); err == nil {
+		if l, err := OpenLibrary(disk, "profiles", f.store, f.releases); err == nil {
 			l.Close() // No compiling in the background, so that every run does the same operations.
 			for i, id := range []string{"x", "y", "x"} {
 				if l.Add(t.Context(), m.Digest, id, m.boot(count(0, 10+i))) == nil {

@@ -28,9 +28,9 @@ const (
 
 // planner compiles plans and keeps the recent ones in memory.
 type planner struct {
-	store     *store.Store
-	sample    func(digest piece.Name) ([]Boot, error)
-	isRelease func(store.Record) bool
+	store    *store.Store
+	sample   func(digest piece.Name) ([]Boot, error)
+	releases func() []store.Record // the oldest first
 
 	ctx     context.Context // ends at Close
 	stop    context.CancelFunc
@@ -67,8 +67,8 @@ type compiled struct {
 	err     error
 }
 
-func newPlanner(st *store.Store, sample func(piece.Name) ([]Boot, error), isRelease func(store.Record) bool) *planner {
-	p := &planner{store: st, sample: sample, isRelease: isRelease, changes: map[piece.Name]change{}, unrefreshed: map[piece.Name]bool{},
+func newPlanner(st *store.Store, sample func(piece.Name) ([]Boot, error), releases func() []store.Record) *planner {
+	p := &planner{store: st, sample: sample, releases: releases, changes: map[piece.Name]change{}, unrefreshed: map[piece.Name]bool{},
 		running: map[subject]*compiled{}, turns: make(chan struct{}, maxCompiling)}
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	return p
@@ -185,13 +185,9 @@ func (p *planner) forgetChanges() {
 func (p *planner) compile(c *compiled, rec store.Record) error {
 	p.turns <- struct{}{}
 	defer func() { <-p.turns }()
-	var records []store.Record
-	if rec.Parent != (piece.Name{}) {
-		records, _ = p.store.Records() // the image's own boots can do without
-	}
 	var lineage []Generation
 	inherited := 0
-	for age, r := range familyOf(records).lineage(rec) {
+	for age, r := range p.lineage(rec) {
 		boots, err := p.sample(r.Digest)
 		if err != nil {
 			return err
@@ -216,28 +212,16 @@ func (p *planner) compile(c *compiled, rec store.Record) error {
 	return err
 }
 
-// family finds the store's images by digest.
-type family map[piece.Name]store.Record
-
-func familyOf(records []store.Record) family {
-	f := make(family, len(records))
-	for _, r := range records {
-		if old, ok := f[r.Digest]; !ok || store.OldestFirst(r, old) < 0 { // the first to be published names the real parent
-			f[r.Digest] = r
-		}
-	}
-	return f
-}
-
 // lineage is the image and those of its ancestors that the store still has.
-func (f family) lineage(rec store.Record) []store.Record {
+func (p *planner) lineage(rec store.Record) []store.Record {
 	lineage := []store.Record{rec}
-	for len(lineage) < maxGenerations {
-		parent, ok := f[rec.Parent]
-		if !ok || slices.ContainsFunc(lineage, func(r store.Record) bool { return r.Digest == parent.Digest }) {
+	for len(lineage) < maxGenerations && rec.Parent != (piece.Name{}) {
+		names := p.store.NamesOf(rec.Parent)
+		if len(names) == 0 || slices.ContainsFunc(lineage, func(r store.Record) bool { return r.Digest == rec.Parent }) {
 			break
 		}
-		rec, lineage = parent, append(lineage, parent)
+		rec = slices.MinFunc(names, store.OldestFirst) // the first to be published names the real parent
+		lineage = append(lineage, rec)
 	}
 	return lineage
 }
@@ -279,11 +263,9 @@ func (p *planner) noteChange(digest piece.Name) {
 // refresh compiles, before they are asked for, the plans of the newest releases that the changed samples affect.
 // Most commits are never booted, so theirs wait for an attach.
 func (p *planner) refresh(changed map[piece.Name]bool) {
-	records, _ := p.store.Records() // Plan reports any trouble to whoever needs the plan.
-	family, left := familyOf(records), refreshedPlans
-	for _, rec := range slices.Backward(records) {
-		affected := slices.ContainsFunc(family.lineage(rec), func(r store.Record) bool { return changed[r.Digest] })
-		if affected && p.isRelease(rec) {
+	left := refreshedPlans
+	for _, rec := range slices.Backward(p.releases()) {
+		if slices.ContainsFunc(p.lineage(rec), func(r store.Record) bool { return changed[r.Digest] }) {
 			_, _ = p.Plan(p.ctx, rec)
 			left--
 		}

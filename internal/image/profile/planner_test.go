@@ -23,7 +23,7 @@ func TestOnlyAFewPlansCompileAtOnce(t *testing.T) {
 			begun.Add(1)
 			<-release
 			return nil, nil
-		}, isRelease)
+		}, nil)
 		defer p.Close()
 		var attaches sync.WaitGroup
 		for image := range byte(3 * maxCompiling) {
@@ -56,7 +56,7 @@ func TestOnlyReleasesAreCompiledUnasked(t *testing.T) {
 		for n := range refreshedPlans {
 			commit = f.publish(fmt.Sprint("commit", n), a.Digest, count(2+n, 100))
 		}
-		l := must.Get(OpenLibrary(crashfs.New(1), "profiles", f.store, func(r store.Record) bool { return r.Name == "a" || r.Name == "next" }))
+		l := must.Get(OpenLibrary(crashfs.New(1), "profiles", f.store, func() []store.Record { return []store.Record{a.Record, next.Record} }))
 		defer l.Close()
 		f.add(l, a, "1", count(10, 20))
 		pause()

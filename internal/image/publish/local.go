@@ -144,7 +144,7 @@ func (l *local) Finish(ctx context.Context, r store.Record) (store.Record, error
 		err = l.reread(ctx, r)
 	}
 	if err == nil && r.Parent == (piece.Name{}) {
-		r.Parent, err = l.store.Closest(ctx, r, nil)
+		r.Parent = l.store.Closest(ctx, r)
 	}
 	// Ctrl-C also kills whatever feeds a pipe, which looks like the image's end.
 	err = errors.Join(err, ctx.Err())

@@ -13,6 +13,7 @@ func (s *Store) Drop(ctx context.Context, name string) error {
 		return err
 	}
 	defer release()
+	defer s.noteChange(name)
 	if err := s.fs.Remove(s.recordPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

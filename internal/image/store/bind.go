@@ -47,6 +47,7 @@ func (s *Store) bind(r Record, lookUp func(name string) (Record, error), agreed 
 		return err
 	}
 	defer release()
+	defer s.noteChange(r.Name)
 
 	boundTo := func() error {
 		bound, err := lookUp(r.Name)

@@ -1,126 +1,89 @@
 package store
 
 import (
-	"cmp"
 	"context"
-	"maps"
-	"math"
 	"runtime"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"swarmboot/internal/image/piece"
-	"swarmboot/internal/platform/recent"
 )
 
-const (
-	// maxSample tells a share of an image to within 2%, and takes 64 KiB.
-	maxSample = 4 << 10
-	// keptSamples spares a publish the reading of every other image's index, for which all of its jobs would wait.
-	keptSamples = 256
-)
-
-// A sample is those of an image's pieces whose keys are at most highest, in the order of their keys.
-type sample struct {
-	pieces  []sampled
-	highest uint64
+// Closest is ClosestAmong all of the store's releases, however long their samples take. It passes over commits, whose successors
+// no host would follow.
+func (s *Store) Closest(ctx context.Context, r Record) piece.Name {
+	images, _ := s.Images() // binding the name reports any failure
+	releases := slices.DeleteFunc(images, func(image Record) bool { return image.Commit })
+	return s.ClosestAmong(ctx, r, releases, len(releases))
 }
 
-type sampled struct {
-	key  uint64
-	size uint32
-}
-
-// shareIn estimates how much of the sample's image another one has, from 0 to 1.
-func (m sample) shareIn(other sample) float64 {
-	var all, shared float64
-	for _, p := range m.pieces {
-		if p.key > other.highest {
-			break
-		}
-		all += float64(p.size)
-		if _, found := slices.BinarySearchFunc(other.pieces, p.key, func(p sampled, key uint64) int { return cmp.Compare(p.key, key) }); found {
-			shared += float64(p.size)
-		}
+// ClosestAmong guesses which of some releases, the oldest first, shares most bytes with r, which must be whole. It returns its digest,
+// or zero if none shares any, as far as samples tell. Of equals it takes the newest. A second name for the same bytes gets the first
+// one's parent, so that parents form no loop.
+//
+// It makes the samples that the newest awaited releases lack, and leaves out any other release that KeepSamples has yet to reach.
+// It cannot fail: once ctx ends, it goes by the samples that it has.
+func (s *Store) ClosestAmong(ctx context.Context, r Record, releases []Record, awaited int) piece.Name {
+	if twin := slices.IndexFunc(releases, func(other Record) bool { return other.Digest == r.Digest }); twin >= 0 {
+		return releases[twin].Parent
+	} else if len(releases) == 0 {
+		return piece.Name{}
 	}
-	return shared / max(all, 1)
-}
-
-// samples is by the key of an image's digest. A collision would only spoil a guess.
-type samples struct {
-	mu    sync.Mutex
-	whole recent.Map[sample]
-}
-
-// sample leaves out what unreadable pages cover, and then does not keep the result.
-func (s *Store) sample(ctx context.Context, r Record) (sample, error) {
-	s.samples.mu.Lock()
-	m, known := s.samples.whole.Get(r.Digest.Key())
-	s.samples.mu.Unlock()
-	if known {
-		return m, nil
-	}
-	m.highest = math.MaxUint64
-	sizes, whole := map[uint64]uint32{}, true
-	err := s.walk(ctx, r.Digest, r.Size, func(ref piece.Ref, readable bool) {
-		whole = whole && readable
-		if k := ref.Name.Key(); k <= m.highest {
-			sizes[k] = ref.Size
-		}
-		if len(sizes) > maxSample {
-			m.highest /= 2
-			maps.DeleteFunc(sizes, func(k uint64, _ uint32) bool { return k > m.highest })
-		}
-	})
-	for _, key := range slices.Sorted(maps.Keys(sizes)) {
-		m.pieces = append(m.pieces, sampled{key, sizes[key]})
-	}
-	if err == nil && whole {
-		s.samples.mu.Lock()
-		defer s.samples.mu.Unlock()
-		s.samples.whole.Limit = keptSamples
-		s.samples.whole.Set(r.Digest.Key(), m)
-	}
-	return m, err
-}
-
-// Closest returns the digest of the image that shares most bytes with r, which must be whole,
-// or zero if none shares any, as far as a sample tells. Of equals it takes the newest. A second name for the same bytes
-// gets the first one's parent, so that parents form no loop. It passes over commits, whose successors no host would follow,
-// unless isRelease, which may be nil, says that they have become releases.
-func (s *Store) Closest(ctx context.Context, r Record, isRelease func(Record) bool) (piece.Name, error) {
-	others, err := s.Images()
-	others = slices.DeleteFunc(others, func(other Record) bool { return other.Commit && (isRelease == nil || !isRelease(other)) })
-	if twin := slices.IndexFunc(others, func(other Record) bool { return other.Digest == r.Digest }); twin >= 0 {
-		return others[twin].Parent, nil
-	}
-	others = slices.DeleteFunc(others, func(other Record) bool { return other.Parent == r.Digest }) // a commit's children
-	if err != nil || len(others) == 0 {
-		return piece.Name{}, err
-	}
-	own, err := s.sample(ctx, r)
-	if err != nil {
-		return piece.Name{}, err
-	}
-	shares := make([]float64, len(others))
+	var own sample
 	var group errgroup.Group
 	group.SetLimit(min(8, runtime.GOMAXPROCS(0)))
-	for i, other := range others {
-		group.Go(func() error {
-			theirs, _ := s.sample(ctx, other) // a damaged image only scores less
-			shares[i] = own.shareIn(theirs)
-			return ctx.Err()
-		})
-	}
-	err = group.Wait()
-	var closest piece.Name
-	most := math.SmallestNonzeroFloat64
-	for i, other := range others {
-		if shares[i] >= most {
-			closest, most = other.Digest, shares[i]
+	group.Go(func() error { own = s.freshSampleOf(ctx, r); return nil })
+	for _, other := range slices.Backward(releases[max(0, len(releases)-awaited):]) {
+		if !s.samples.of(other.Digest).whole {
+			group.Go(func() error { s.keepSample(ctx, other); return nil })
 		}
 	}
-	return closest, err
+	_ = group.Wait() // none fails
+	var closest piece.Name
+	var most float64
+	for i := len(releases) - 1; i >= 0; i-- {
+		if other := &releases[i]; other.Parent != r.Digest { // or r is a commit, and that is its child
+			if share := own.shareIn(s.samples.of(other.Digest), most); share > most {
+				closest, most = other.Digest, share
+			}
+		}
+	}
+	return closest
+}
+
+// shareIn estimates how much of the sample's image another one has, from 0 to 1. It gives up, with 0, once that cannot be above least.
+// Most old releases lack much of a new one, so few pieces rule them out.
+func (m sample) shareIn(other keptSample, least float64) float64 {
+	count, found := slices.BinarySearch(m.keys, other.highest)
+	if found {
+		count++
+	}
+	if count == 0 || len(other.keys) == 0 {
+		return 0
+	}
+	all := m.bytes[count-1]
+	shared, before, rest := all, uint64(0), other.keys
+	for i, key := range m.keys[:count] {
+		short := shorten(key, other.highest)
+		rest = rest[gallop(rest, short):]
+		if len(rest) == 0 || rest[0] != short {
+			shared -= m.bytes[i] - before
+			if float64(shared)/float64(all) <= least {
+				return 0
+			}
+		}
+		before = m.bytes[i]
+	}
+	return float64(shared) / float64(max(all, 1))
+}
+
+// gallop is a binary search that is quickest near the start, where the next key of a like image is.
+func gallop(keys []uint32, key uint32) int {
+	end := 1
+	for end < len(keys) && keys[end-1] < key {
+		end *= 2
+	}
+	i, _ := slices.BinarySearch(keys[end/2:min(end, len(keys))], key)
+	return end/2 + i
 }

@@ -34,8 +34,8 @@ func TestClosestAndMissingOnLargeImages(t *testing.T) {
 		must.Pass(t, s.Bind(m.Record))
 	}
 	want := slices.DeleteFunc(next.uploadSome(t, s, func(i int) bool { return i%100 > 0 }), s.Has)
-	if got, err := s.Closest(t.Context(), next.Record, nil); err != nil || got != near.Digest {
-		t.Errorf("the closest is %s: %v", got, err)
+	if got := s.Closest(t.Context(), next.Record); got != near.Digest {
+		t.Errorf("the closest is %s", got)
 	}
 	missing, err := s.Missing(t.Context(), next.Record)
 	if err != nil || len(want) == 0 || !slices.EqualFunc(missing, want, func(ref piece.Ref, name piece.Name) bool { return ref.Name == name }) {
@@ -48,7 +48,7 @@ func TestAReleaseWithACommitsBytesGetsAReleaseAsItsParent(t *testing.T) {
 	base, first, second := newImage("base", 0, 20, 1), newImage("first", 0, 21, 1), newImage("second", 0, 22, 1)
 	first.Commit, first.Parent, second.Commit, second.Parent = true, base.Digest, true, first.Digest
 	must.Pass(t, base.publish(s), first.publish(s), second.publish(s))
-	if got, err := s.Closest(t.Context(), newImage("release", 0, 22, 1).Record, nil); err != nil || got != base.Digest {
-		t.Errorf("got %v, %v; want %v", got, err, base.Digest)
+	if got := s.Closest(t.Context(), newImage("release", 0, 22, 1).Record); got != base.Digest {
+		t.Errorf("got %v; want %v", got, base.Digest)
 	}
 }

@@ -114,3 +114,9 @@ func packBytes(t testing.TB, s *Store) (total int64) {
 	}
 	return total
 }
+
+func rewrite(t testing.TB, s *Store, path string, change func([]byte) []byte) {
+	t.Helper()
+	data, err := vfs.ReadFile(s.fs, path)
+	must.Pass(t, err, vfs.ReplaceFile(s.fs, path, change(data), 0o666))
+}

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 
 	"swarmboot/internal/image/piece"
@@ -41,12 +40,22 @@ func (s *Store) isRemoved(name string) (bool, error) {
 }
 
 func (s *Store) readRecord(name string) (Record, error) {
-	data, err := vfs.ReadFile(s.fs, s.recordPath(name))
-	if errors.Is(err, fs.ErrNotExist) {
-		return Record{}, fmt.Errorf("image %s: %w", name, ErrNotFound)
-	} else if err != nil {
+	data, err := s.readRecordFile(name)
+	if err != nil {
 		return Record{}, err
 	}
+	return s.decodeRecord(name, data)
+}
+
+func (s *Store) readRecordFile(name string) ([]byte, error) {
+	data, err := vfs.ReadFile(s.fs, s.recordPath(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("image %s: %w", name, ErrNotFound)
+	}
+	return data, err
+}
+
+func (s *Store) decodeRecord(name string, data []byte) (Record, error) {
 	r, err := parseRecord(data)
 	if err == nil && r.Name != name {
 		err = fmt.Errorf("it describes %s", r.Name)
@@ -57,67 +66,44 @@ func (s *Store) readRecord(name string) (Record, error) {
 	return r, nil
 }
 
-// recordFiles is every record file, sorted by what it is.
-type recordFiles struct {
-	live, removed []Record         // oldest first
-	unreadable    map[string]error // by name; none is removed
-}
+// readRecords reads every record's file.
+func (s *Store) readRecords() (recordFiles, error) { return s.recordsAfter(s.RereadRecords()) }
 
-func (s *Store) readRecords() (recordFiles, error) {
-	files, err := s.list(imagesDir)
-	if err != nil {
-		return recordFiles{}, err
+func (s *Store) recordsAfter(review error) (recordFiles, error) {
+	if review != nil {
+		return recordFiles{}, review
 	}
-	c := recordFiles{unreadable: map[string]error{}}
-	for _, file := range files {
-		name, isRecord := strings.CutSuffix(file, recordSuffix)
-		if !isRecord || CheckName(name) != nil {
-			continue
-		}
-		removed, err := s.isRemoved(name)
-		if err != nil {
-			return recordFiles{}, err
-		}
-		switch r, err := s.readRecord(name); {
-		case err == nil && removed:
-			c.removed = append(c.removed, r)
-		case err == nil:
-			c.live = append(c.live, r)
-		case !removed && !errors.Is(err, ErrNotFound):
-			c.unreadable[name] = err
-		}
-	}
-	slices.SortFunc(c.live, OldestFirst)
-	slices.SortFunc(c.removed, OldestFirst)
-	return c, nil
+	return s.records.all(), nil
 }
 
 // Images lists the images, oldest first, without those that are removed or whose record is damaged.
 func (s *Store) Images() ([]Record, error) {
 	s.recent() // lets go of packs that another process has deleted
-	c, err := s.readRecords()
+	c, err := s.recordsAfter(s.ReviewRecords())
 	return c.live, err
-}
-
-// ByDigest finds an image's record, even a removed one's until it is collected.
-func (s *Store) ByDigest(digest piece.Name) (Record, error) {
-	c, err := s.readRecords()
-	if err != nil {
-		return Record{}, err
-	}
-	for _, r := range append(c.live, c.removed...) {
-		if r.Digest == digest {
-			return r, nil
-		}
-	}
-	return Record{}, fmt.Errorf("image %s: %w", digest, ErrNotFound)
 }
 
 // Records lists the images, and the removed ones whose data gc has yet to free.
 func (s *Store) Records() ([]Record, error) {
 	s.recent() // as in Images
-	c, err := s.readRecords()
+	c, err := s.recordsAfter(s.ReviewRecords())
 	return append(c.removed, c.live...), err
+}
+
+// ByDigest finds an image's record, even a removed one's until it is collected. It reads the record's file.
+func (s *Store) ByDigest(digest piece.Name) (Record, error) {
+	for _, r := range s.NamesOf(digest) {
+		if now, err := s.readRecord(r.Name); err == nil && now.Digest == digest {
+			return now, nil
+		}
+		s.noteChange(r.Name)
+	}
+	if err := s.ReviewRecords(); err != nil {
+		return Record{}, err
+	} else if names := s.NamesOf(digest); len(names) > 0 {
+		return names[0], nil
+	}
+	return Record{}, fmt.Errorf("image %s: %w", digest, ErrNotFound)
 }
 
 // Removed lists the names that have a tombstone, sorted.
@@ -144,6 +130,7 @@ func (s *Store) Remove(names ...string) error {
 				err = s.fs.Link(s.path(removedDir, others[0]), s.path(removedDir, name))
 			}
 		}
+		s.noteChange(name)
 		if err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
 		}

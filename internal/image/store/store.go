@@ -70,6 +70,7 @@ type Store struct {
 	hints          hintIndex
 	samples        samples
 	rereader       rereader
+	records        recordCache
 
 	leases     sync.Map     // set of *Lease
 	collecting sync.RWMutex // shared: a lease is answering; exclusive: pieces are being deleted

@@ -203,20 +203,16 @@ func TestAPieceThatIsFoundSoundIsHeldAgain(t *testing.T) {
 func TestDamageStaysLocalAndIsRepaired(t *testing.T) {
 	a, b := newImage("a", 0, 600, 1), newImage("b", 1000, 1010, 1)
 	lastPack := func(s *Store) string { return s.path(packsDir, slices.Max(mustList(t, s, packsDir))) }
-	rewrite := func(s *Store, path string, change func([]byte) []byte) {
-		data, err := vfs.ReadFile(s.fs, path)
-		must.Pass(t, err, vfs.ReplaceFile(s.fs, path, change(data), 0o666))
-	}
 	for name, damage := range map[string]func(*Store){
 		"piece":        func(s *Store) { flip(t, s, a.pieces[3]) },
 		"root page":    func(s *Store) { flip(t, s, a.pieces[len(a.pieces)-1]) },
 		"deleted pack": func(s *Store) { must.Pass(t, s.fs.Remove(lastPack(s))) },
-		"cut pack":     func(s *Store) { rewrite(s, lastPack(s), func(d []byte) []byte { return d[:len(d)/2] }) },
+		"cut pack":     func(s *Store) { rewrite(t, s, lastPack(s), func(d []byte) []byte { return d[:len(d)/2] }) },
 		"pack's table": func(s *Store) {
-			rewrite(s, lastPack(s), func(d []byte) []byte { d[len(d)-footerBytes-len(key{})-1]++; return d })
+			rewrite(t, s, lastPack(s), func(d []byte) []byte { d[len(d)-footerBytes-len(key{})-1]++; return d })
 		},
 		"record": func(s *Store) {
-			rewrite(s, s.recordPath("a"), func(d []byte) []byte { return bytes.Replace(d, []byte(`"size":2`), []byte(`"size":3`), 1) })
+			rewrite(t, s, s.recordPath("a"), func(d []byte) []byte { return bytes.Replace(d, []byte(`"size":2`), []byte(`"size":3`), 1) })
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -291,8 +287,8 @@ func TestClosestSharesMost(t *testing.T) {
 		want  piece.Name
 	}{{newImage("x", 5, 25, 1), much.Digest}, {newImage("x", 90, 95, 1), piece.Name{}}, {newImage("twin", 0, 20, 1), piece.Name{}}} {
 		must.Pass(t, c.image.upload(s))
-		if got, err := s.Closest(t.Context(), c.image.Record, nil); err != nil || got != c.want {
-			t.Errorf("got %v, %v; want %v", got, err, c.want)
+		if got := s.Closest(t.Context(), c.image.Record); got != c.want {
+			t.Errorf("got %v; want %v", got, c.want)
 		}
 	}
 }

@@ -68,27 +68,29 @@ func (a *Announcer) Announce() {
 	a.announcing.Lock()
 	defer a.announcing.Unlock()
 	receipt := a.config.Receipt() // It is read first, since it vouches that the rest comes from the log.
-	live, _ := a.config.Catalog.Live()
 	tags, trash := a.config.Catalog.Pointers(), a.config.Catalog.Trash()
 	if receipt.Farm == "" { // hosts keep removals for good, and this store may be from before a rebuild
 		tags, trash = nil, nil
 	}
+	// Releases and commits are counted apart, so that no number of commits hides a release.
+	releases, commits := a.withTagged(a.config.Catalog.Newest(false, announced), tags), a.config.Catalog.Newest(true, announced)
 	if a.config.CheckRestored() != nil { // any host may check in, and its key may have been revoked
-		live, tags, trash, receipt = nil, nil, nil, catalog.Receipt{}
+		releases, commits, tags, trash, receipt = nil, nil, nil, nil, catalog.Receipt{}
 	}
-	a.config.Roster.SetImages(append(a.withPlans(newest(live, false, tags)), newest(live, true, nil)...), tags, trash, receipt)
+	a.config.Roster.SetImages(append(a.withPlans(releases), commits...), tags, trash, receipt)
 }
 
-// newest returns the commits to announce, or the releases. They are counted apart, so that no number of commits hides a release.
-// An older image that a tag leads to is announced too, since jobs may boot it every day.
-func newest(live []store.Record, commits bool, tags []catalog.Pointer) []store.Record {
-	tagged := map[string]bool{}
+// withTagged adds the older releases that tags lead to, since jobs may boot them every day.
+func (a *Announcer) withTagged(releases []store.Record, tags []catalog.Pointer) []store.Record {
 	for _, tag := range tags {
-		tagged[tag.Image.Name] = true
+		image, err := a.config.Catalog.Image(tag.Image.Name)
+		listed := slices.ContainsFunc(releases, func(r store.Record) bool { return r.Name == image.Name })
+		if err == nil && !listed && !image.Commit && a.config.Catalog.Holds(image.Name) {
+			releases = append(releases, image)
+		}
 	}
-	kind := slices.DeleteFunc(slices.Clone(live), func(r store.Record) bool { return r.Commit != commits })
-	older := max(0, len(kind)-announced)
-	return append(slices.DeleteFunc(kind[:older], func(r store.Record) bool { return !tagged[r.Name] }), kind[older:]...)
+	slices.SortFunc(releases, store.OldestFirst)
+	return releases
 }
 
 // withPlans leaves out the new images whose plans are still being compiled, and starts on those.

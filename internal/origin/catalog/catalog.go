@@ -24,11 +24,14 @@ type Catalog struct {
 	// inherited is what the store held when the state was last replaced.
 	inherited map[string]store.Record
 	auditor   auditor
+	views
 }
 
 // New returns an empty catalogue that measures time by a monotonic clock.
 func New(now func() time.Time) *Catalog {
-	return &Catalog{now: now, state: newState(), applied: now(), changed: make(chan struct{}), heard: map[string]hearing{}}
+	c := &Catalog{now: now, state: newState(), applied: now(), changed: make(chan struct{}), held: map[string]store.Record{}, heard: map[string]hearing{}}
+	c.reindex()
+	return c
 }
 
 // Apply carries out an entry of the log, and returns its Outcome as JSON.
@@ -38,6 +41,7 @@ func (c *Catalog) Apply(_ uint64, entry []byte) []byte {
 	defer c.mu.Unlock()
 	awaited := c.auditor.awaits(command, c.state)
 	done := c.state.apply(command)
+	c.followNames()
 	if awaited && done.Refusal == nil {
 		c.auditor.hear(command, done)
 	}
@@ -61,14 +65,15 @@ func (c *Catalog) Snapshot() []byte {
 // Restore replaces the State with a snapshot.
 func (c *Catalog) Restore(snapshot []byte) error {
 	state := newState()
-	if err := json.Unmarshal(snapshot, state); err != nil {
+	if err := state.decode(snapshot); err != nil {
 		return err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.carryHostsTo(state)
 	c.auditor.history, c.auditor.steps = c.state.History, c.state.Steps
-	c.state, c.applied, c.inherited = state, c.now(), c.held
+	c.state, c.applied, c.inherited = state, c.now(), maps.Clone(c.held)
+	c.reindex()
 	c.announce()
 	return nil
 }
@@ -190,7 +195,11 @@ func (c *Catalog) Decided(id string) (Outcome, bool) {
 func (c *Catalog) Receipt() Receipt {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	return Receipt{Farm: c.state.Farm, Pardons: c.state.History.Pardons, Point: c.state.History.Last}
+	return c.state.receipt()
+}
+
+func (s *State) receipt() Receipt {
+	return Receipt{Farm: s.Farm, Pardons: s.History.Pardons, Point: s.History.Last}
 }
 
 // Lacks reports whether a receipt is of this farm, and tells of a change that this member has not applied.

@@ -32,7 +32,7 @@ func (s *State) doubtOrder() {
 	for key, name := range s.Names {
 		if name.live() && name.FormerSeq == nil && name.Record.Seq > 0 {
 			name.FormerSeq = new(name.Record.Seq)
-			s.Names[key] = name
+			s.setName(key, name)
 		}
 	}
 }
@@ -44,7 +44,7 @@ func (s *State) noteAdoption(b Binding) {
 	if !b.Dated.IsZero() && b.Record.Published.Sub(b.Dated) > clockSlack { // nor does a date that is yet to come
 		name.FormerSeq = new(uint64(0))
 	}
-	s.Names[b.Record.Name] = name
+	s.setName(b.Record.Name, name)
 	if !b.Anew {
 		return
 	}

@@ -38,6 +38,7 @@ func (f *farm) restart() { f.restartOn(f.Snapshot()) }
 func (f *farm) log(c Command) (outcome Outcome) {
 	c.Tick = f.Tick()
 	must.Do(json.Unmarshal(f.Apply(0, c.Encode()), &outcome))
+	f.checkViews()
 	return outcome
 }
 

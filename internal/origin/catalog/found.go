@@ -43,7 +43,7 @@ func Found(previous []byte, encoded map[string][]byte) ([]byte, error) {
 		members[addr], seeds = Member{Witness: seed.Witness}, append(seeds, seed)
 	}
 	if previous != nil {
-		if err := json.Unmarshal(previous, s); err != nil {
+		if err := s.decode(previous); err != nil {
 			return nil, err
 		}
 	}
@@ -183,7 +183,8 @@ func (s *State) number(records []store.Record, older olderCatalog, lost bool) {
 			record.Seq, record.Unranked = s.Seq+1, false
 		}
 		s.setProvenance(record.Name, record.Provenance)
-		s.Names[record.Name], s.Seq = Name{Record: record.Bare(), FormerSeq: former}, max(s.Seq, record.Seq)
+		s.setName(record.Name, Name{Record: record.Bare(), FormerSeq: former})
+		s.Seq = max(s.Seq, record.Seq)
 	}
 }
 
@@ -197,7 +198,7 @@ func (s *State) settleTags() {
 		for _, move := range moves {
 			if name, known := s.Names[move.Image]; known {
 				name.Record.Commit = false
-				s.Names[move.Image] = name
+				s.setName(move.Image, name)
 			}
 		}
 	}

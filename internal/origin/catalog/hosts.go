@@ -95,7 +95,7 @@ func (s *State) hear(news News) {
 	for _, key := range s.Trash {
 		if name := s.Names[key]; claimed[name.Record.Digest] {
 			name.Released = nil
-			s.Names[key] = name
+			s.setName(key, name)
 		}
 	}
 }

@@ -25,12 +25,27 @@ type Listing struct {
 func (c *Catalog) Listings() []Listing {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	return c.listings(c.state.liveRecords())
+	return c.listings(c.live)
+}
+
+// UnheldListings is Listings for the images that the store has no record of, and some others. current says whether the farm's latest
+// change is that of a receipt, so that its holder has the same images.
+func (c *Catalog) UnheldListings(as Receipt, others []string) (_ []Listing, current bool) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	named := map[string]bool{}
+	for _, key := range others {
+		named[key] = true
+	}
+	return c.listings(c.liveAmong(c.unheld, named)), as.Farm != "" && as == c.state.receipt()
 }
 
 // listings describes some images. The caller holds mu.
 func (c *Catalog) listings(records []store.Record) []Listing {
-	listings, users, tags := []Listing{}, users(c.hosts()), c.state.tagsByImage()
+	if len(records) == 0 {
+		return []Listing{}
+	}
+	listings, users, tags := make([]Listing, 0, len(records)), users(c.hosts()), c.state.tagsByImage()
 	for _, record := range records {
 		name := c.state.Names[record.Name]
 		record.Provenance = c.state.Provenance[record.Name]
@@ -60,7 +75,7 @@ func (c *Catalog) Inventory() Inventory {
 	held, unheld := c.Spared()
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	inventory.Images, inventory.Tags = c.listings(slices.Concat(held, unheld, c.state.liveRecords())), maps.Clone(c.state.Tags)
+	inventory.Images, inventory.Tags = c.listings(slices.Concat(held, unheld, c.live)), maps.Clone(c.state.Tags)
 	return inventory
 }
 

@@ -79,13 +79,13 @@ func (s *State) bind(c Command, b Binding) (store.Record, []Tagged, error) {
 	record, s.Seq = record.Bare(), max(s.Seq, record.Seq)
 	if b.Rereaders > 0 {
 		if !bound {
-			s.Names[record.Name] = Name{Record: record,
-				Pending: &Pending{Rereaders: b.Rereaders, Tags: b.Tags, Decision: s.History.Decided, Base: b.Base, Uploaded: b.Uploaded}}
+			s.setName(record.Name, Name{Record: record,
+				Pending: &Pending{Rereaders: b.Rereaders, Tags: b.Tags, Decision: s.History.Decided, Base: b.Base, Uploaded: b.Uploaded}})
 		}
 		s.promise(record.Name, own, b.Warm)
 		return record, nil, nil
 	}
-	s.Names[record.Name] = Name{Record: record, FormerSeq: before.FormerSeq, Promises: before.Promises}
+	s.setName(record.Name, Name{Record: record, FormerSeq: before.FormerSeq, Promises: before.Promises})
 	if b.Proposal && !bound && s.upgraded() {
 		s.noteAdoption(b)
 	}
@@ -243,7 +243,7 @@ func (s *State) discard(name Name) {
 	s.setProvenance(name.Record.Name, store.Provenance{})
 	s.Removals++
 	name.Removal = s.Removals
-	s.Names[name.Record.Name] = name
+	s.setName(name.Record.Name, name)
 	if !name.Freed {
 		s.Trash = append(s.Trash, name.Record.Name)
 	}

@@ -55,7 +55,7 @@ func (s *State) overtaken(c Command, tag string) bool {
 	if s.Tags[tag].movedAfter(c.Began) || s.Turns[tag].Commands > c.Began {
 		return true
 	}
-	for _, name := range s.Names {
+	for _, name := range s.openNames() {
 		if slices.ContainsFunc(name.promises(), func(p Promise) bool { return p.Tag == tag && p.Decision > c.Began }) {
 			return true
 		}
@@ -88,7 +88,7 @@ func (s *State) promise(image string, tags []string, warm bool) {
 		promises = append(promises, Promise{tag, s.History.Decided, warm})
 	}
 	name.Promises = slices.DeleteFunc(promises, func(p Promise) bool { return !s.awaitsTag(name, p.Tag) })
-	s.Names[image] = name
+	s.setName(image, name)
 }
 
 // awaitsTag reports whether a publish of an image would move a tag to it, if that ended now.
@@ -116,7 +116,7 @@ func (s *State) due(n Name, warm bool) (tags []string) {
 
 // isPromised reports whether a publish may yet move a tag, if only one that still runs.
 func (s *State) isPromised(tag string) bool {
-	for _, name := range s.Names {
+	for _, name := range s.openNames() {
 		if slices.ContainsFunc(name.promises(), func(p Promise) bool { return p.Tag == tag }) && s.awaitsTag(name, tag) {
 			return true
 		}
@@ -126,7 +126,7 @@ func (s *State) isPromised(tag string) bool {
 
 // heir returns the newest image whose promise of a tag stands, or the zero Name.
 func (s *State) heir(tag string) (heir Name) {
-	for _, name := range s.Names {
+	for _, name := range s.openNames() {
 		stands := slices.ContainsFunc(name.promises(), func(p Promise) bool { return p.Tag == tag && s.stands(name, p) })
 		if stands && (heir.Record.Name == "" || store.OldestFirst(heir.Record, name.Record) < 0) {
 			heir = name
@@ -156,7 +156,7 @@ func (c *Catalog) Due(name string, warm bool) []string {
 func (c *Catalog) Warming() (records []store.Record) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	for _, name := range c.state.Names {
+	for _, name := range c.state.openNames() {
 		if name.Pending == nil && len(c.state.due(name, true)) > 0 && c.holds(name) {
 			records = append(records, name.Record)
 		}

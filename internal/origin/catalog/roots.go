@@ -22,7 +22,7 @@ func (s *State) roots(reading []piece.Name, keepTagged int) roots {
 		reading = nil
 	}
 	r := roots{reading, map[string]bool{}, map[string]bool{}, map[string]bool{}}
-	for key, name := range s.Names {
+	for key, name := range s.openNames() {
 		if name.live() && name.Pending != nil {
 			r.bases[name.Pending.Base] = true
 		}

@@ -1,7 +1,10 @@
 package catalog
 
 import (
+	"cmp"
+	"iter"
 	"maps"
+	"math"
 	"slices"
 
 	"swarmboot/internal/image/piece"
@@ -10,16 +13,39 @@ import (
 
 // Shelve takes in the records of this origin's store, which say what it holds.
 func (c *Catalog) Shelve(records []store.Record) {
-	held := map[string]store.Record{}
-	for _, record := range records {
-		held[record.Name] = record
+	c.ShelveChanges(store.RecordChanges{Whole: true, Records: records})
+}
+
+// ShelveChanges is Shelve for what has changed since.
+func (c *Catalog) ShelveChanges(changes store.RecordChanges) {
+	if !changes.Whole && len(changes.Records)+len(changes.Gone) == 0 {
+		return
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !maps.EqualFunc(c.held, held, func(a, b store.Record) bool { return a.Digest == b.Digest && a.Unfinished == b.Unfinished }) {
+	gone, changed := changes.Gone, false
+	if changes.Whole {
+		unlisted := maps.Clone(c.held)
+		for _, record := range changes.Records {
+			delete(unlisted, record.Name)
+		}
+		gone = slices.Collect(maps.Keys(unlisted))
+	}
+	for _, key := range gone {
+		_, was := c.held[key]
+		changed = changed || was
+		delete(c.held, key)
+		c.compare(key)
+	}
+	for _, record := range changes.Records {
+		old, was := c.held[record.Name]
+		changed = changed || !was || old.Digest != record.Digest || old.Unfinished != record.Unfinished
+		c.held[record.Name] = record
+		c.compare(record.Name)
+	}
+	if changed {
 		c.announce()
 	}
-	c.held = held
 }
 
 // means reports whether a record in a store is of the image that has its name. One whose digest is lost may be any.
@@ -52,13 +78,11 @@ func (c *Catalog) HoldsDigest(name string, digest piece.Name) bool {
 func (c *Catalog) Strays() (proposed, conflicting []store.Record) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	for key, record := range c.held {
-		switch name, known := c.state.Names[key]; {
-		case known && name.means(record):
-		case known || c.state.isTag(key):
-			conflicting = append(conflicting, record)
-		default:
-			proposed = append(proposed, record)
+	for key := range c.strays {
+		if _, known := c.state.Names[key]; known || c.state.isTag(key) {
+			conflicting = append(conflicting, c.held[key])
+		} else {
+			proposed = append(proposed, c.held[key])
 		}
 	}
 	slices.SortFunc(proposed, store.OldestFirst)
@@ -83,22 +107,47 @@ func (c *Catalog) Removed() (names []string) {
 func (c *Catalog) Live() (held, unheld []store.Record) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	for _, record := range c.state.liveRecords() {
-		if c.holds(Name{Record: record}) {
-			held = append(held, record)
-		} else {
+	held = make([]store.Record, 0, len(c.live))
+	for _, record := range c.live {
+		if c.unheld[record.Name] {
 			unheld = append(unheld, record)
+		} else {
+			held = append(held, record)
 		}
 	}
 	return held, unheld
 }
 
+// Newest lists at most so many of the live releases that the store has, or of its commits. The oldest is first.
+func (c *Catalog) Newest(commits bool, most int) (records []store.Record) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	for i := len(c.live) - 1; i >= 0 && len(records) < most; i-- {
+		if record := &c.live[i]; record.Commit == commits && !c.unheld[record.Name] {
+			records = append(records, *record)
+		}
+	}
+	slices.Reverse(records)
+	return records
+}
+
+// Releases lists all live releases that the store has, the oldest first.
+func (c *Catalog) Releases() []store.Record { return c.Newest(false, math.MaxInt) }
+
 // Spared is Live for the removed images that gc would keep, which every origin must therefore have.
 func (c *Catalog) Spared() (held, unheld []store.Record) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
+	return c.sparedAmong(c.state.Trash)
+}
+
+// sparedAmong is Spared for some names in the trash. The caller holds mu.
+func (c *Catalog) sparedAmong(trash []string) (held, unheld []store.Record) {
+	if len(trash) == 0 {
+		return nil, nil
+	}
 	hosts, roots := c.hosts(), c.state.roots(nil, 0)
-	for _, key := range c.state.Trash {
+	for _, key := range trash {
 		switch name := c.state.Names[key]; {
 		case c.state.graceLeft(name, DefaultGrace) <= 0 && !isClaimed(hosts, name) && !roots.reads(name):
 		case c.holds(name):
@@ -108,6 +157,39 @@ func (c *Catalog) Spared() (held, unheld []store.Record) {
 		}
 	}
 	return held, unheld
+}
+
+// Lacking lists the images of Live and of Spared that the store has no record of. Each list has the oldest first.
+func (c *Catalog) Lacking() (live, spared []store.Record) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	_, spared = c.sparedAmong(c.trashAmong(maps.Keys(c.unheld)))
+	return c.liveAmong(c.unheld), spared
+}
+
+// Holding lists those of some names that the store has, and that are live or spared. The live ones keep their order, and come first.
+func (c *Catalog) Holding(names []string) (records []store.Record) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	for _, key := range names {
+		if name, known := c.state.Names[key]; known && name.live() && c.holds(name) {
+			records = append(records, name.Record)
+		}
+	}
+	spared, _ := c.sparedAmong(c.trashAmong(slices.Values(names)))
+	slices.Reverse(spared)
+	return append(records, spared...)
+}
+
+// trashAmong lists those of some names that are in the trash, in the order of their removal. The caller holds mu.
+func (c *Catalog) trashAmong(names iter.Seq[string]) (trash []string) {
+	for key := range names {
+		if name := c.state.Names[key]; !name.live() && !name.Freed {
+			trash = append(trash, key)
+		}
+	}
+	slices.SortFunc(trash, func(a, b string) int { return cmp.Compare(c.state.Names[a].Removal, c.state.Names[b].Removal) })
+	return trash
 }
 
 // Uses lists the digests that disks stand on, sorted.
@@ -120,7 +202,7 @@ func (c *Catalog) Uses() []piece.Name {
 // Plan says what the store may free, given the removed names whose records it cannot read.
 // A dry run also counts the names in assume as freed.
 func (c *Catalog) Plan(unreadable, assume []string) store.Plan {
-	plan := store.Plan{Free: slices.Clone(assume), Keep: c.Uses(), Named: func() []store.Record { _, unheld := c.Live(); return unheld }}
+	plan := store.Plan{Free: slices.Clone(assume), Keep: c.Uses(), Named: func() []store.Record { live, _ := c.Lacking(); return live }}
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	for key := range c.held {

@@ -56,7 +56,7 @@ func (c *Catalog) Pending(name string) *Pending {
 func (c *Catalog) Unfinished() []store.Record {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	return slices.DeleteFunc(c.state.liveRecords(), func(r store.Record) bool {
+	return slices.DeleteFunc(c.liveAmong(c.state.open, c.unheld), func(r store.Record) bool {
 		name := c.state.Names[r.Name]
 		return name.Pending == nil && c.holds(name) && len(c.state.due(name, false)) == 0
 	})

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"encoding/json"
 	"maps"
 	"slices"
 	"time"
@@ -41,6 +42,9 @@ type State struct {
 	Doubted *time.Duration `json:"doubted,omitempty"`
 
 	History History `json:"history"`
+
+	open   map[string]bool // see openNames
+	former map[string]Name // what each name that has changed was when the Catalog last looked; the zero Name if it was free
 }
 
 // Member is an origin or a witness. It stays one while it is away, until the operator forgets it.
@@ -76,7 +80,16 @@ type Restart struct {
 
 func newState() *State {
 	return &State{Members: map[string]Member{}, Names: map[string]Name{}, Tags: map[string]Tag{}, Hosts: map[string]Host{},
-		Provenance: map[string]store.Provenance{}, Turns: map[string]Turn{}}
+		Provenance: map[string]store.Provenance{}, Turns: map[string]Turn{}, open: map[string]bool{}, former: map[string]Name{}}
+}
+
+// decode fills a new state from a snapshot.
+func (s *State) decode(snapshot []byte) error {
+	err := json.Unmarshal(snapshot, s)
+	for key := range s.Names {
+		s.noteOpen(key)
+	}
+	return err
 }
 
 func (s *State) clone() *State {
@@ -84,7 +97,7 @@ func (s *State) clone() *State {
 	c.Members, c.Names, c.Tags, c.Hosts = maps.Clone(s.Members), maps.Clone(s.Names), maps.Clone(s.Tags), maps.Clone(s.Hosts)
 	c.Trash, c.History.Recent = slices.Clone(s.Trash), slices.Clone(s.History.Recent)
 	c.Provenance = maps.Clone(s.Provenance)
-	c.Turns = maps.Clone(s.Turns)
+	c.Turns, c.open, c.former = maps.Clone(s.Turns), maps.Clone(s.open), map[string]Name{}
 	return &c
 }
 

@@ -148,7 +148,8 @@ func (s *State) move(tag string, move Move) Tagged {
 	}
 	if name, known := s.Names[move.Image]; known {
 		name.Record.Commit = false
-		s.Names[move.Image], done.Image = name, name.Record
+		s.setName(move.Image, name)
+		done.Image = name.Record
 	}
 	return done
 }

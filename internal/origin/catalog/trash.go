@@ -53,7 +53,7 @@ func (s *State) sweep(sweep Sweep) (swept Swept, err error) {
 		swept.Spares = append(swept.Spares, claims...)
 		if roots.reads(name) {
 			name.Released, swept.Read = nil, append(swept.Read, key)
-			s.Names[key] = name
+			s.setName(key, name)
 		} else if len(claims) == 0 && name.Removal <= sweep.Removals {
 			if name.Released == nil {
 				name.Released = new(s.lastDoubt(name))
@@ -63,7 +63,7 @@ func (s *State) sweep(sweep Sweep) (swept Swept, err error) {
 			} else {
 				name.Freed, name.Released, swept.Freed = true, nil, append(swept.Freed, key)
 			}
-			s.Names[key] = name
+			s.setName(key, name)
 		}
 		if !name.Freed {
 			trash = append(trash, key)

@@ -34,10 +34,12 @@ type fixture struct {
 	others  []Origin
 }
 
-func (fixture) Stats() pieceserver.Stats    { return pieceserver.Stats{} }
-func (fixture) Addr() string                { return "origin:7400" }
-func (f fixture) Health() Health            { return Health{Key: f.key} }
-func (f fixture) Others() []Origin          { return f.others }
+func (fixture) Stats() pieceserver.Stats                         { return pieceserver.Stats{} }
+func (fixture) Addr() string                                     { return "origin:7400" }
+func (f fixture) Health() Health                                 { return Health{Key: f.key} }
+func (f fixture) Others() []Origin                               { return f.others }
+func (fixture) Unheld(catalog.Receipt) ([]catalog.Listing, bool) { return nil, false }
+
 func (f fixture) Images() []catalog.Listing { return f.images }
 
 func (f *fixture) publish(names ...string) {

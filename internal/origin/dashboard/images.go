@@ -61,6 +61,35 @@ func (h *Health) shelve(listings []catalog.Listing) {
 	}
 }
 
+// AllBut is the short form of Health.Images, for a member that has the same list of images.
+type AllBut struct {
+	Names []string `json:"names,omitempty"`
+	UpTo  uint64   `json:"-"` // the newest image's Seq when that member asked
+}
+
+// shelveAllBut is shelve for only the images that an origin does not hold.
+func (h *Health) shelveAllBut(unheld []catalog.Listing) {
+	h.shelve(unheld)
+	h.AllBut = &AllBut{}
+	for _, image := range unheld {
+		h.AllBut.Names = append(h.AllBut.Names, image.Name)
+	}
+	slices.Sort(h.AllBut.Names)
+}
+
+// spellOut turns the short form into Images.
+func (h *Health) spellOut(listings []catalog.Listing) {
+	if h.AllBut == nil {
+		return
+	}
+	for _, image := range listings {
+		if _, lacks := slices.BinarySearch(h.AllBut.Names, image.Name); !lacks && image.Seq <= h.AllBut.UpTo {
+			h.Images = append(h.Images, image.Name)
+		}
+	}
+	h.AllBut = nil
+}
+
 // sumImages takes listings with the oldest first, and VMs with the slowest boot first. Boots that ended before wholeSince may be missing.
 func sumImages(listings []catalog.Listing, vms []*VM, warmth map[string]Warmth, wholeSince time.Time) []Image {
 	type meaning struct {

@@ -25,11 +25,19 @@ const (
 func (w *Watcher) View(query originapi.WatchQuery) View {
 	own := w.source.Health()
 	v, vms, warmth := w.snapshot(query, own.Key)
-	listings := w.source.Images()
 	v.Served, v.Health = w.source.Stats(), own
-	v.Health.shelve(listings)
 	if query.Brief {
+		if unheld, known := w.source.Unheld(query.As); known {
+			v.Health.shelveAllBut(unheld)
+		} else {
+			v.Health.shelve(w.source.Images())
+		}
 		return View{Counts: v.Counts, Served: v.Served, Health: v.Health}
+	}
+	listings, others := w.source.Images(), w.source.Others()
+	v.Health.shelve(listings)
+	for i := range others {
+		others[i].spellOut(listings)
 	}
 	slices.SortFunc(v.Disks, byHost)
 	slices.SortFunc(v.Hosts, byPlace)
@@ -40,7 +48,7 @@ func (w *Watcher) View(query originapi.WatchQuery) View {
 		return cmp.Or(strings.Compare(a.Name, b.Name), strings.Compare(a.Host, b.Host))
 	})
 	v.Images = sumImages(listings, vms, warmth, v.wholeSince)
-	v.setOrigins(append([]Origin{v.Origin(w.source.Addr())}, w.source.Others()...))
+	v.setOrigins(append([]Origin{v.Origin(w.source.Addr())}, others...))
 	var stranded []VM // listed after the others, so that a dead rack buries nothing
 	var ended []*VM
 	for _, vm := range vms {

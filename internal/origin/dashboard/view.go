@@ -145,9 +145,10 @@ type Health struct {
 	DueKeys    []string      `json:"due_keys,omitempty"` // its own, its hosts', its callers' and the witnesses' that will soon expire
 	FreeBytes  int64         `json:"free_bytes"`
 	StoreBytes int64         `json:"store_bytes"`
-	Images     []string      `json:"images,omitempty"` // that it holds
-	Lacking    int           `json:"lacking"`          // images that it has yet to copy
-	CopyLag    time.Duration `json:"copy_lag_ns"`      // the age of the oldest of those
+	Images     []string      `json:"images,omitempty"`  // that it holds
+	AllBut     *AllBut       `json:"all_but,omitempty"` // in its place, only between members
+	Lacking    int           `json:"lacking"`           // images that it has yet to copy
+	CopyLag    time.Duration `json:"copy_lag_ns"`       // the age of the oldest of those
 
 	Unfinished int       `json:"unfinished,omitempty"` // those of the lacking images whose upload has not ended
 	Self       string    `json:"self,omitempty"`       // its address among the members

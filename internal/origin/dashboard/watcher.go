@@ -30,6 +30,8 @@ type Source interface {
 	Health() Health
 	Others() []Origin
 	Images() []catalog.Listing // the oldest first
+	// Unheld lists those of Images that the origin does not hold, if it can tell so quickly and has the same images as a receipt's holder.
+	Unheld(as catalog.Receipt) (_ []catalog.Listing, known bool)
 }
 
 // Watcher remembers what reports forget: past traffic, detached VMs and hosts that have gone.

@@ -79,7 +79,8 @@ func (u *Uploads) checkUnbound(r *http.Request, b *catalog.Binding) (err error) 
 	if _, err := u.config.Store.Image(record.Name); errors.Is(err, store.ErrDamaged) {
 		return fmt.Errorf("what %s stands for is unknown, so remove the name, or restore its record: %w", record.Name, err)
 	}
-	return u.chooseParent(r.Context(), record)
+	u.chooseParent(r.Context(), record)
+	return nil
 }
 
 // OfferImage follows the binding of a name.

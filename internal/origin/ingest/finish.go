@@ -10,6 +10,7 @@ import (
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/chores"
+	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -120,7 +121,8 @@ func (u *Uploads) keepPromises(record store.Record, warm bool) error {
 func (u *Uploads) countRereaders(name string) int {
 	count := 1
 	for _, peer := range u.config.Others {
-		if stock, err := peer.Stock(u.ctx); err == nil && slices.Contains(stock.Reread, name) && !u.config.Catalog.Farm().Excludes(stock.Farm) {
+		stock, err := peer.Stock(u.ctx, originapi.StockQuery{Only: true, NoProfiles: true})
+		if err == nil && slices.Contains(stock.Reread, name) && !u.config.Catalog.Farm().Excludes(stock.Farm) {
 			count++
 		}
 	}

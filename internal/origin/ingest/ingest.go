@@ -56,21 +56,20 @@ type Roster interface {
 
 // Config is what Uploads need.
 type Config struct {
-	Store     *store.Store
-	FS        vfs.FS
-	Dir       string
-	Library   *profile.Library
-	Catalog   *catalog.Catalog
-	IsRelease func(store.Record) bool
-	Member    Member
-	Replica   Replica
-	Shelf     Shelf
-	Roster    Roster
-	Others    iter.Seq2[string, *originclient.Client] // the other origins, by address
-	Keys      *keys.Ring                              // for relaying to them
-	Guests    *precedence.Guests
-	Tasks     *chores.Group
-	Log       *slog.Logger
+	Store   *store.Store
+	FS      vfs.FS
+	Dir     string
+	Library *profile.Library
+	Catalog *catalog.Catalog
+	Member  Member
+	Replica Replica
+	Shelf   Shelf
+	Roster  Roster
+	Others  iter.Seq2[string, *originclient.Client] // the other origins, by address
+	Keys    *keys.Ring                              // for relaying to them
+	Guests  *precedence.Guests
+	Tasks   *chores.Group
+	Log     *slog.Logger
 }
 
 // Uploads are the publishes that an origin takes part in, from the first lease until the image is safe and its tags have moved.
@@ -101,8 +100,9 @@ func New(config Config) *Uploads {
 	return u
 }
 
-// Start begins to finish the publishes that have broken off, and to read the images that are unread.
+// Start begins to finish the publishes that have broken off, to read the images that are unread, and to sample the releases.
 func (u *Uploads) Start() {
 	u.config.Tasks.Go(u.finishPublishes)
 	u.config.Tasks.Go(u.keepReadingUnread)
+	u.config.Tasks.Go(u.keepSamples)
 }

@@ -118,6 +118,14 @@ func (u *Uploads) IsUnread(name string) bool {
 	return unread
 }
 
+// Unread lists the images for which IsUnread is true.
+func (u *Uploads) Unread() (names []string) {
+	for name := range u.unread.Range {
+		names = append(names, name.(string))
+	}
+	return names
+}
+
 // ReadWhole fails with store.ErrIncomplete unless the device has a sound copy of each of an image's pieces.
 func (u *Uploads) ReadWhole(record store.Record) error {
 	if missing, err := u.config.Store.Missing(u.ctx, record); err != nil || len(missing) > 0 { // which costs far less

@@ -160,19 +160,12 @@ func (u *Uploads) Ready(r *http.Request, asked originapi.Ready) (none struct{}, 
 func (u *Uploads) planBeforeBinding(record store.Record) (passed chan<- bool) {
 	verdict := make(chan bool, 1)
 	u.config.Tasks.Go(func() {
-		if u.chooseParent(u.ctx, &record) == nil && <-verdict {
+		u.chooseParent(u.ctx, &record)
+		if <-verdict {
 			_, _ = u.config.Library.Plan(u.ctx, record) // whoever needs it hears of any failure
 		}
 	})
 	return verdict
-}
-
-// chooseParent replaces a parent that the store lacks with the most alike image.
-func (u *Uploads) chooseParent(ctx context.Context, record *store.Record) (err error) {
-	if _, unknown := u.config.Store.ByDigest(record.Parent); unknown != nil {
-		record.Parent, err = u.config.Store.Closest(ctx, *record, u.config.IsRelease)
-	}
-	return err
 }
 
 // ReadAhead spares Ready the reading of an image that the upload will mostly consist of.

@@ -2,6 +2,8 @@ package originapi
 
 import (
 	"time"
+
+	"swarmboot/internal/origin/catalog"
 )
 
 // PathWatch takes a WatchQuery, and answers with a dashboard.View.
@@ -14,6 +16,8 @@ type WatchQuery struct {
 	Image string `json:"image,omitempty"` // but only those attached by this name or tag
 	Find  string `json:"find,omitempty"`  // also list the VMs that match this
 	Brief bool   `json:"brief,omitempty"` // tell only of the origin itself
+	// As has a member's latest change. In a brief view, an origin with the same names the images that it lacks, and not those that it holds.
+	As catalog.Receipt `json:"as,omitzero"`
 }
 
 // SlowRead is the promised bound on a read.

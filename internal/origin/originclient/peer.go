@@ -49,8 +49,8 @@ func (c *Client) Identify(ctx context.Context) (originapi.Identity, error) {
 }
 
 // Stock returns that of the client's only origin.
-func (c *Client) Stock(ctx context.Context) (originapi.Stock, error) {
-	return ask[originapi.Stock](ctx, c, c.origins[0], originapi.PathStock, nil)
+func (c *Client) Stock(ctx context.Context, query originapi.StockQuery) (originapi.Stock, error) {
+	return ask[originapi.Stock](ctx, c, c.origins[0], originapi.PathStock, query)
 }
 
 // Readings opens the stream in which the client's only origin tells which pieces it has reread for an upload.

@@ -227,6 +227,19 @@ func (r *Replica) Whole(digest piece.Name) bool {
 	return last.whole() && (counted || c.hasBegun())
 }
 
+// NotWhole lists the digests for which Whole is false. It cannot before the first count has ended.
+func (r *Replica) NotWhole() (digests []piece.Name, known bool) {
+	c := &r.census
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for digest, last := range c.counts {
+		if !last.whole() {
+			digests = append(digests, digest)
+		}
+	}
+	return digests, c.hasBegun()
+}
+
 // Correct leaves Held only on the images that are whole.
 func (r *Replica) Correct(images []catalog.Listing) []catalog.Listing {
 	for i, image := range images {

@@ -58,7 +58,9 @@ func (r *Replica) Usage(req *http.Request, name string) (store.Usage, error) {
 
 // checkDigest fails unless a live image has a digest, or the store has a removed one with it.
 func (r *Replica) checkDigest(digest piece.Name) error {
-	if slices.ContainsFunc(slices.Concat(r.config.Catalog.Live()), func(record store.Record) bool { return record.Digest == digest }) {
+	if len(r.config.Store.NamesOf(digest)) > 0 {
+		return nil
+	} else if lacking, _ := r.config.Catalog.Lacking(); slices.ContainsFunc(lacking, func(record store.Record) bool { return record.Digest == digest }) {
 		return nil
 	}
 	_, err := r.config.Store.ByDigest(digest)

@@ -23,8 +23,9 @@ const (
 // copier brings over what peers have and this origin lacks. One goroutine runs it.
 type copier struct {
 	*Replica
-	// Each round keeps only the entries that it still needs.
-	done, nextDone map[job]attempt
+	stocks map[string]*peerStock // by address
+	// These have when each job last failed. Each round keeps only the entries that it still needs.
+	failed, nextFailed map[job]time.Time
 	// proof begins with the round's first copy, so that it reads a piece once, and none that the round has written.
 	proof *store.Proof
 	// unmended has the pieces that no peer could supply since the last round. A peer with the same damage asks for the piece in
@@ -40,13 +41,8 @@ type job struct {
 	version uint64
 }
 
-type attempt struct {
-	at  time.Time
-	err error
-}
-
 func (r *Replica) copyFromPeers() {
-	c := &copier{Replica: r, unmended: map[piece.Name]bool{}}
+	c := &copier{Replica: r, stocks: map[string]*peerStock{}, unmended: map[piece.Name]bool{}}
 	tick := time.NewTicker(copyPeriod)
 	defer tick.Stop()
 	for {
@@ -62,34 +58,30 @@ func (r *Replica) copyFromPeers() {
 }
 
 func (c *copier) round() {
-	c.nextDone = map[job]attempt{}
+	c.nextFailed = map[job]time.Time{}
 	clear(c.unmended)
-	_, lacking := c.config.Catalog.Live()
-	_, lackingSpared := c.config.Catalog.Spared()
-	lacks := map[string]store.Record{}
-	for _, image := range slices.Concat(lacking, lackingSpared) {
-		lacks[image.Name] = image
+	lacking, lackingSpared := c.config.Catalog.Lacking()
+	wanted := slices.Concat(lackingSpared, lacking)
+	lacks := map[string]piece.Name{}
+	for _, image := range wanted {
+		lacks[image.Name] = image.Digest
 	}
 	offered := map[string]bool{} // of the removed ones
 	for addr, peer := range c.config.Others {
-		stock, _ := peer.Stock(c.ctx) // the origin's health tells of one that does not answer
-		if c.config.Catalog.Farm().Excludes(stock.Farm) || c.config.Member.Estranged() != nil {
-			continue
-		}
-		for _, image := range stock.Images {
-			if wanted := lacks[image.Name]; wanted.Digest == image.Digest && !c.config.Catalog.Holds(image.Name) {
-				if slices.Contains(lackingSpared, wanted) {
+		images, known := c.ask(addr, peer, wanted)
+		for _, image := range images {
+			if lacks[image.Name] == image.Digest && !c.config.Catalog.Holds(image.Name) {
+				if _, err := c.config.Catalog.Image(image.Name); errors.Is(err, store.ErrRemoved) {
 					offered[image.Name] = true
 				}
 				c.try(job{addr, "image " + image.Name, image.Digest, 0}, func() error { return c.copyImage(peer, image) })
-			}
-			if version := stock.Profiles[image.Digest]; version != 0 && c.config.Catalog.Holds(image.Name) {
-				c.try(job{addr, "the profile of " + image.Name, image.Digest, version}, func() error { return c.copyBoots(peer, image.Digest) })
+				c.copyProfiles(addr, peer, known, image.Digest) // ahead of older images
 			}
 		}
+		c.copyProfiles(addr, peer, known, slices.Collect(maps.Keys(known.uncopied))...)
 	}
 	c.lackingSpared.Store(int64(len(offered)))
-	c.done, c.proof = c.nextDone, nil
+	c.failed, c.proof = c.nextFailed, nil
 }
 
 // Fetch brings what the store lacks of an image from a peer.
@@ -101,19 +93,23 @@ func (r *Replica) Fetch(ctx context.Context, peer *originclient.Client, image st
 	return peer.CopyImage(ctx, r.config.Store, image)
 }
 
-// try runs a job unless it has just failed, or has succeeded for this version.
-func (c *copier) try(j job, run func() error) {
-	last, tried := c.done[j]
-	if !tried || last.err != nil && time.Since(last.at) >= copyPause {
+// try runs a job unless it has just failed, and reports whether it has succeeded.
+func (c *copier) try(j job, run func() error) bool {
+	last, tried := c.nextFailed[j]
+	if !tried {
+		last, tried = c.failed[j]
+	}
+	if !tried || time.Since(last) >= copyPause {
 		err := run()
-		if err != nil && last.err == nil && c.ctx.Err() == nil {
+		if err == nil {
+			return true
+		} else if !tried && c.ctx.Err() == nil {
 			c.config.Log.Warn("cannot copy "+j.what, "peer", j.peer, "digest", j.digest, "err", err)
 		}
-		last = attempt{time.Now(), err}
+		last = time.Now()
 	}
-	if last.err != nil || j.version != 0 { // an image that is lacking again has been freed since
-		c.nextDone[j] = last
-	}
+	c.nextFailed[j] = last
+	return false
 }
 
 func (c *copier) copyImage(peer *originclient.Client, image store.Record) error {

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"iter"
@@ -46,10 +47,10 @@ type Config struct {
 	Guests  *precedence.Guests
 	// Recording comes before an image's record is written, and save runs beside that write.
 	Recording func(store.Record) (save func())
-	// Look has the catalogue take in the store's records.
-	Look  func() error
-	Tasks *chores.Group
-	Log   *slog.Logger
+	// Recorded follows it, and has the catalogue take the record in.
+	Recorded func()
+	Tasks    *chores.Group
+	Log      *slog.Logger
 
 	ScrubPause time.Duration // 0 = defaultScrubPause
 }
@@ -58,6 +59,7 @@ type Config struct {
 type Replica struct {
 	config Config
 	ctx    context.Context // ends when the origin stops
+	run    string          // tells its cursors from those of an earlier run
 
 	census        census
 	scrubbed      scrubState
@@ -76,6 +78,7 @@ func New(config Config) *Replica {
 	return &Replica{
 		config:   config,
 		ctx:      config.Tasks.Context(),
+		run:      rand.Text(),
 		census:   census{longestPause: cmp.Or(config.ScrubPause, defaultScrubPause), begun: make(chan struct{}), counts: map[piece.Name]count{}},
 		damaged:  make(chan piece.Name, 1024),
 		fetching: semaphore.NewWeighted(1), proving: semaphore.NewWeighted(1), measuring: semaphore.NewWeighted(1),
@@ -130,5 +133,6 @@ func (r *Replica) Shelve(record store.Record) error {
 		return err
 	}
 	r.census.sawWhole(record.Digest)
-	return r.config.Look()
+	r.config.Recorded()
+	return nil
 }

@@ -1,12 +1,7 @@
 package replica
 
 import (
-	"cmp"
-	"fmt"
 	"net/http"
-	"slices"
-
-	"github.com/zeebo/xxh3"
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/origin/originapi"
@@ -36,18 +31,4 @@ func (r *Replica) GivePieces(w http.ResponseWriter, req *http.Request) error {
 		}
 	}
 	return nil
-}
-
-// Stock lists what another origin may copy from here.
-func (r *Replica) Stock() originapi.Stock {
-	live, _ := r.config.Catalog.Live()
-	removed, _ := r.config.Catalog.Spared()
-	stock := originapi.Stock{Farm: r.config.Catalog.Farm(), Images: append(removed, live...), Profiles: map[piece.Name]uint64{}}
-	slices.Reverse(stock.Images) // the newest is likeliest to be booted
-	for _, image := range live {
-		if boots, _ := r.config.Library.List(image.Digest); len(boots) > 0 { // unreadable ones cannot be copied anyway
-			stock.Profiles[image.Digest] = cmp.Or(xxh3.Hash(fmt.Append(nil, boots)), 1)
-		}
-	}
-	return stock
 }

@@ -48,7 +48,7 @@ type Config struct {
 	Dir     string
 	Catalog *catalog.Catalog
 	Member  Member
-	Looked  func() // follows each listing of the store
+	Looked  func() // follows each look at the store
 	Tasks   *chores.Group
 	Log     *slog.Logger
 }
@@ -57,7 +57,9 @@ type Config struct {
 type Shelf struct {
 	config Config
 
-	looking  longlock.Mutex              // held while the store is listed
+	shelving sync.Mutex // held while the catalogue takes in the store's changes
+	shelved  uint64     // under shelving: the version of the store's records that it has
+
 	burying  longlock.Mutex              // held while tombstones are written
 	adopting *semaphore.Weighted         // held while the store's strays are proposed
 	buried   atomic.Pointer[removalMark] // when the tombstones last agreed with the catalogue; nil has them compared anew
@@ -74,16 +76,31 @@ func New(config Config) *Shelf { return &Shelf{config: config, adopting: semapho
 // CompareAnew makes the next Bury read the store's tombstones, although the catalogue has not changed.
 func (s *Shelf) CompareAnew() { s.buried.Store(nil) }
 
-// Look lists the store, and tells the hosts of any change.
+// Look reviews the store's records, and tells the hosts of any change. It reads every stray again, since a publisher may have withdrawn
+// its record, and another may have taken the name.
 func (s *Shelf) Look() error {
-	s.looking.Lock()
-	records, err := s.config.Store.Records()
-	if err == nil {
-		s.config.Catalog.Shelve(records)
+	var strays []string
+	for _, record := range slices.Concat(s.config.Catalog.Strays()) {
+		strays = append(strays, record.Name)
 	}
-	s.looking.Unlock()
+	defer s.TakeChanges()
+	return s.config.Store.ReviewRecords(strays...)
+}
+
+// LookAtAll is Look that reads every record.
+func (s *Shelf) LookAtAll() error {
+	defer s.TakeChanges()
+	return s.config.Store.RereadRecords()
+}
+
+// TakeChanges is Look for only what the store knows already, such as the records that this origin has written.
+func (s *Shelf) TakeChanges() {
+	s.shelving.Lock()
+	changes := s.config.Store.RecordChanges(s.shelved)
+	s.config.Catalog.ShelveChanges(changes)
+	s.shelved = changes.Version
+	s.shelving.Unlock()
 	s.config.Looked()
-	return err
 }
 
 // Notice does not leave an image that `publish --store` has just written to the next look. If the log cannot take it now, and this

@@ -32,7 +32,9 @@ type madeUp struct {
 	images []catalog.Listing
 }
 
-func (m madeUp) Hosts() []roster.Host      { return m.hosts }
+func (m madeUp) Hosts() []roster.Host                           { return m.hosts }
+func (madeUp) Unheld(catalog.Receipt) ([]catalog.Listing, bool) { return nil, false }
+
 func (m madeUp) Images() []catalog.Listing { return m.images }
 func (madeUp) Addr() string                { return "origin1:7400" }
 func (madeUp) Stats() pieceserver.Stats    { return pieceserver.Stats{Bytes: 6e8} }
