@@ -34,7 +34,7 @@
 //
 // While any host's guests are booting, no host places anything. After two minutes of that, quiet hosts go on at full speed, unless most
 // hosts are busy. The others go on at 5 MiB/s, between their guests' fetches. A placed piece that is evicted comes back only when it is
-// read, or when the rack or its images change.
+// read, or when the host's images change. A change of the rack also brings back a share that has lost any.
 //
 // # During a publish
 //

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -95,13 +96,24 @@ func (s *fakeSwarm) CacheFault(time.Time) error {
 
 type fakeWatch struct {
 	*fakeSwarm
-	refs []piece.Ref
+	refs *atomic.Pointer[[]piece.Ref]
+}
+
+func (s *fakeSwarm) watch(refs []piece.Ref) Watch {
+	w := fakeWatch{s, new(atomic.Pointer[[]piece.Ref])}
+	w.refs.Store(&refs)
+	return w
+}
+
+func (w fakeWatch) Change(stays func(uint64) bool, added []piece.Ref) {
+	refs := slices.DeleteFunc(slices.Clone(*w.refs.Load()), func(ref piece.Ref) bool { return !stays(ref.Name.Key()) })
+	w.refs.Store(new(append(refs, added...)))
 }
 
 func (fakeWatch) Spare(bool) {}
 
 func (w fakeWatch) Whole() bool {
-	return !slices.ContainsFunc(w.refs, func(ref piece.Ref) bool { return !w.Has(ref.Name) })
+	return !slices.ContainsFunc(*w.refs.Load(), func(ref piece.Ref) bool { return !w.Has(ref.Name) })
 }
 
 func (fakeWatch) Close() {}

@@ -30,6 +30,8 @@ type Watch interface {
 	Whole() bool
 	// Spare has the pieces evicted last.
 	Spare(on bool)
+	// Change drops the pieces whose keys do not stay, and adds others.
+	Change(stays func(key uint64) bool, added []piece.Ref)
 	Close()
 }
 
@@ -155,6 +157,9 @@ func (p *Placer) takeStockOfRetired(ctx context.Context) {
 		known, share := g.stock, p.shareOf(g.Digest)
 		p.mu.Unlock()
 		if known.watches(share) || !p.seemsHeld(known.sample, share) {
+			continue
+		} else if change, ok := p.changeOfShare(ctx, g, share); ok {
+			p.applyChange(g, change)
 			continue
 		}
 		var refs []piece.Ref

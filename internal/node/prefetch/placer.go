@@ -73,6 +73,7 @@ type Placer struct {
 	placings  []*placing          // the latest first
 	retired   []*placing          // displaced by later ones, the latest first
 	interrupt func()              // ends the pass under way, or the wait after it
+	passIsDue bool                // more has changed than the shares
 }
 
 type placing struct {
@@ -106,7 +107,7 @@ func (p *Placer) SetShare(share grid.Share) {
 	defer p.mu.Unlock()
 	if share != p.share {
 		p.share, p.sharedAt = share, time.Now()
-		p.restart()
+		p.unsettle()
 	}
 }
 
@@ -120,7 +121,7 @@ func (p *Placer) SetEven(digest piece.Name, even bool) {
 		p.even[digest] = true
 	}
 	if p.shareOf(digest) != before {
-		p.restart()
+		p.unsettle()
 	}
 }
 
@@ -139,8 +140,14 @@ func (p *Placer) shareOf(digest piece.Name) grid.Share {
 	return p.share
 }
 
-// restart needs mu.
+// restart has every image checked afresh. It needs mu.
 func (p *Placer) restart() {
+	p.passIsDue = true
+	p.unsettle()
+}
+
+// unsettle follows a change of shares. It needs mu.
+func (p *Placer) unsettle() {
 	for _, g := range p.placings {
 		g.settled = false
 	}
@@ -315,23 +322,31 @@ func (p *Placer) Run(ctx context.Context) {
 		readers.Go(func() { p.followUploads(ctx, p.uploads.bulk, piece.Bulk) })
 		readers.Go(func() { p.followUploads(ctx, p.uploads.idle, piece.Idle) })
 	}
+	var use *shareUse // nil while a pass is due
 	for ctx.Err() == nil {
 		unchanged, interrupt := context.WithCancel(ctx)
 		p.mu.Lock()
 		p.interrupt = interrupt
 		placings, pause := slices.Clone(p.placings), rosterSettles-time.Since(p.sharedAt)
+		if p.passIsDue {
+			use, p.passIsDue = nil, false
+		}
 		p.mu.Unlock()
-		for retry.Sleep(unchanged, pause) && p.Calm.Wait(unchanged) == nil && !p.placeAll(unchanged, placings) {
-			pause = retryAfter
+		for finished := false; !finished && retry.Sleep(unchanged, pause) && p.Calm.Wait(unchanged) == nil; pause = retryAfter {
+			finished = use != nil && (p.reshareAll(unchanged, placings, use) || unchanged.Err() != nil)
+			if !finished {
+				use, finished = p.placeAll(unchanged, placings)
+			}
 		}
 		<-unchanged.Done()
 		interrupt()
 	}
 }
 
-// placeAll reports whether it has nothing to try again.
-func (p *Placer) placeAll(ctx context.Context, placings []*placing) (finished bool) {
+// placeAll reports whether it has nothing to try again. If it has also placed every share, it says what they take.
+func (p *Placer) placeAll(ctx context.Context, placings []*placing) (_ *shareUse, finished bool) {
 	pass, found := newPass(&p.PlacerConfig, &p.batches), make([]survey, len(placings))
+	room, whole := shareUse{pass.shareRoom, pass.sharePieces}, true
 	finished = true
 	for i, g := range placings {
 		start := time.Now()
@@ -350,6 +365,7 @@ func (p *Placer) placeAll(ctx context.Context, placings []*placing) (finished bo
 		if err == nil {
 			p.watchShare(g, share, placed)
 		}
+		whole = whole && err == nil
 		if !share.InService() || errors.Is(err, ErrNotKept) { // a drained host will boot nothing more
 			found[i] = survey{}
 		}
@@ -368,7 +384,10 @@ func (p *Placer) placeAll(ctx context.Context, placings []*placing) (finished bo
 			finished = p.placeRest(ctx, pass, g, found[i], i == 0) && finished
 		}
 	}
-	return finished
+	if !finished || !whole {
+		return nil, finished
+	}
+	return &shareUse{room.bytes - pass.shareRoom, room.pieces - pass.sharePieces}, true
 }
 
 // placeRest reports whether it has nothing to try again. An image that does not fit gets what earlier boots read, if it is the latest.

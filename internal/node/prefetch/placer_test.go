@@ -24,7 +24,7 @@ func (f *fixture) placer(share grid.Share, changes ...func(*PlacerConfig)) (*Pla
 		Plan:    func(context.Context, Release) piece.Ref { return f.config.Plan },
 		WasRead: func(piece.Name) bool { return false },
 		IsRoot:  isRoot, InUse: func() bool { return true },
-		WatchCache: func(refs []piece.Ref) Watch { return fakeWatch{f.fakeSwarm, refs} },
+		WatchCache: f.watch,
 		Decode: func(refs []piece.Ref, _ piece.Urgency) []piece.Ref {
 			return slices.DeleteFunc(refs, func(ref piece.Ref) bool { return f.Has(ref.Name) })
 		},

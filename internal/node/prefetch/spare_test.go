@@ -20,7 +20,7 @@ func TestAShareStaysSparedWhileAnotherOrderPlacesItAgain(t *testing.T) {
 		var latest atomic.Pointer[sparedWatch]
 		p, rc := f.placer(third, func(c *PlacerConfig) {
 			c.WatchCache = func(refs []piece.Ref) Watch {
-				latest.Store(&sparedWatch{fakeWatch: fakeWatch{f.fakeSwarm, refs}})
+				latest.Store(&sparedWatch{fakeWatch: f.watch(refs).(fakeWatch)})
 				return latest.Load()
 			}
 		})

@@ -1,8 +1,10 @@
 package cache
 
 import (
+	"maps"
 	"math/big"
 	"math/bits"
+	"slices"
 
 	"swarmboot/internal/image/piece"
 )
@@ -35,6 +37,12 @@ func (c *Cache) watch(refs []piece.Ref, mayMiss int) *Watch {
 	c.mu.Lock()
 	c.watches[w] = struct{}{}
 	c.mu.Unlock()
+	w.add(refs)
+	return w
+}
+
+func (w *Watch) add(refs []piece.Ref) {
+	c := w.cache
 	for _, ref := range refs { // reads need the lock in between
 		c.mu.Lock()
 		if e, at := c.onDisk(ref.Name); e != nil {
@@ -44,7 +52,35 @@ func (c *Cache) watch(refs []piece.Ref, mayMiss int) *Watch {
 		}
 		c.mu.Unlock()
 	}
-	return w
+}
+
+// Change drops the pieces whose keys do not stay, and adds others. stays is called under the cache's lock.
+func (w *Watch) Change(stays func(key uint64) bool, added []piece.Ref) {
+	c := w.cache
+	c.mu.Lock()
+	segments := slices.Collect(maps.Keys(w.slots))
+	c.mu.Unlock()
+	for _, id := range segments { // reads need the lock in between
+		c.mu.Lock()
+		if set, s := w.slots[id], c.segments[id]; set != nil && s != nil {
+			words := set.Bits()
+			for i, word := range words {
+				for rest := uint(word); rest != 0; rest &= rest - 1 {
+					if bit := bits.TrailingZeros(rest); !stays(s.entries[i*bits.UintSize+bit].name.Key()) {
+						words[i] &^= 1 << bit
+					}
+				}
+			}
+			if set.SetBits(words).Sign() == 0 {
+				delete(w.slots, id)
+			}
+		}
+		c.mu.Unlock()
+	}
+	c.mu.Lock()
+	maps.DeleteFunc(w.missing, func(key uint64, _ struct{}) bool { return !stays(key) })
+	c.mu.Unlock()
+	w.add(added)
 }
 
 // Whole reports whether all of the pieces are on the disk. It is false for good once too many were missing.

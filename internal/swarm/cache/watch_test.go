@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"maps"
 	"testing"
 	"testing/synctest"
 
@@ -74,6 +75,36 @@ func TestSparedPiecesOutlastThoseOfMoreWorthUntilTheyAreReleased(t *testing.T) {
 		release()
 		if r.fill(4, 100, 8000, Used); hot.Whole() {
 			t.Error("they are spared for good")
+		}
+	})
+}
+
+func TestAChangedWatchFollowsThePiecesThatStayAndThoseThatAreAdded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := openRig(t, crashfs.New(1), 4<<20)
+		share, relayed := r.fill(1, 20, 8000, Share), r.fill(2, 20, 8000, Relayed)
+		keys, added := map[uint64]bool{}, []piece.Ref{}
+		for name := range share {
+			keys[name.Key()] = true
+		}
+		for name := range relayed {
+			added = append(added, piece.Ref{Name: name})
+		}
+		both := maps.Clone(share)
+		maps.Copy(both, relayed)
+		narrowed, widened := r.watch(both), r.watch(share)
+		narrowed.Change(func(key uint64) bool { return keys[key] }, nil)
+		widened.Change(func(uint64) bool { return true }, added)
+		if !widened.Whole() {
+			t.Error("a watch lacks pieces that the cache has")
+		}
+		r.fill(3, 600, 8000, Used) // which evicts the relayed ones
+		settle()
+		if !narrowed.Whole() || widened.Whole() {
+			t.Errorf("the sets are whole: %v and %v", narrowed.Whole(), widened.Whole())
+		}
+		if widened.Change(func(key uint64) bool { return keys[key] }, nil); !widened.Whole() {
+			t.Error("a watch misses pieces that it has dropped")
 		}
 	})
 }
