@@ -64,6 +64,7 @@
 // # Invariants
 //
 //   - A word is a name or a tag, and never both. Names are never dropped from the state, which is what keeps them from being reused.
+//   - Names change only through State.setName, which keeps what views.go derives from them up to date.
 //   - An image that a tag points at cannot be removed.
 //   - A publish that ends late, or is repeated, never undoes a later move of its tags.
 //   - A name is in State.Trash exactly if it is removed and not yet freed.

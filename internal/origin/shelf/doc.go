@@ -6,7 +6,7 @@
 // # Invariants
 //
 //   - A tombstone is written only once the log has this member's present run, so that the log is on some disk.
-//   - A stray is proposed only after a majority has confirmed the catalogue.
+//   - A stray is proposed only after a majority has confirmed the catalogue, and its file has just been read.
 //   - The tombstones of a log that this member has left are never proposed. A file marks them before the next log is first saved.
 //   - No image is dropped because its name means something else in the farm, until it has a name of its own.
 //

@@ -1,13 +1,9 @@
 #!/usr/bin/env bash
-# N2613: docs/settings.md lets a farm hold 250,000 names, and says of exit 75 that a repeat may succeed. On a farm that keeps some months of 80 GB
-# releases, every plain publish fails, even of 1 MiB, and so does each repeat: "the outcome is unknown ... context deadline exceeded".
-# Cause: Origin.checkUnbound (internal/origin/change.go) calls Store.Closest (internal/image/store/closest.go) inside a call of 10 s.
-# That walks the whole index of every release whose sample it lacks, and it keeps at most 512 samples, in memory only.
+# N2613: docs/settings.md lets a farm hold 250,000 names. On a farm that kept some months of 80 GB releases, every plain publish
+# failed, even of 1 MiB, and so did each repeat: the guess of its parent read the whole index of every release, inside a call of 10 s.
 # To save time, one image is really published, with as many tiny pieces as 80 GB has. The others are added to the stopped store in the
-# format of docs/formats/store.md, and differ from it only in their size. The origin gets at most 8 cores, which is all that Closest uses.
+# format of docs/formats/store.md, and differ from it only in their size. The origin gets at most 8 cores.
 # CONTROL=1 has 20 releases in place of 2,000.
-# Open bug.
-# Shows only sometimes.
 # Runs alone.
 . "${LIB:?}/preamble.bash"
 in_python <<'PY'
