@@ -5,14 +5,13 @@ import (
 	"time"
 
 	"swarmboot/internal/image/piece"
-	"swarmboot/internal/swarm/sched"
 	"swarmboot/internal/swarm/wire"
 )
 
 // emptied is an origin that is back with an empty disk.
 type emptied struct{ server }
 
-func (e emptied) requested(c sched.Client, m *wire.Message) {
+func (e emptied) requested(c *conn, m *wire.Message) {
 	if m.Kind == wire.Ask {
 		c.Send(&wire.Message{Kind: wire.Refuse, Name: m.Name})
 	} else {

@@ -78,7 +78,7 @@ func New(config Config) *Farm {
 
 func (f *Farm) newMachine(kind Machine, place shape.Machine, addr string) machine {
 	kind.Rate = cmp.Or(bytesASecond(place.Mbit), kind.Rate)
-	return machine{Machine: kind, farm: f, addr: addr, place: place, normalRate: kind.Rate, absent: place.Late}
+	return machine{Machine: kind, farm: f, addr: addr, place: place, normalRate: kind.Rate, absent: place.Late, severed: map[*machine]bool{}}
 }
 
 // Preload has a host hold pieces from the start, by their numbers and keys.

@@ -37,6 +37,11 @@ func (f *Farm) Cut(n int, incoming, outgoing bool) {
 	f.machine(n).deaf, f.machine(n).mute = incoming, outgoing
 }
 
+// Sever silently holds up all that two machines send each other.
+func (f *Farm) Sever(a, b int) {
+	f.machine(a).severed[f.machine(b)], f.machine(b).severed[f.machine(a)] = true, true
+}
+
 // Slow sets a machine's link to a rate in bytes a second.
 func (f *Farm) Slow(n int, rate float64) { f.machine(n).Rate = rate }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"swarmboot/internal/image/piece"
@@ -19,6 +20,8 @@ type Boot struct {
 	Plan []piece.Ref
 	// Idle is fetched when links are idle.
 	Idle []piece.Ref
+	// Depth is how many reads it may have in flight; 0 means 1.
+	Depth int
 	// Next returns the guest's next read. The read's slices stay valid until the next call.
 	Next func() (Read, bool)
 }
@@ -44,12 +47,20 @@ type Outcome struct {
 type guest struct {
 	Boot
 	Outcome
-	id      uint32
-	host    *host
-	started bool
-	read    Read
+	id       uint32
+	host     *host
+	started  bool
+	thinking bool // about its next read, or it has no more
+	ended    bool // Next has no more reads
+	flying   []*reading
+}
+
+// reading is a read in flight.
+type reading struct {
+	Read
+	guest   *guest
 	asked   time.Duration
-	missing int // pieces of the read in hand
+	missing int // pieces
 }
 
 func (g *guest) begin() {
@@ -63,8 +74,10 @@ func (g *guest) resume() {
 	if !g.started || g.Finished || g.host.sched == nil {
 		return
 	}
-	if g.missing > 0 {
-		g.ask()
+	for _, r := range g.flying {
+		if r.missing > 0 {
+			r.ask()
+		}
 	}
 	if g.host.images[g.Image] {
 		return
@@ -76,66 +89,78 @@ func (g *guest) resume() {
 	}
 }
 
+// think goes on to the next read if there is room for one, and ends the boot after the last.
 func (g *guest) think() {
 	f := g.host.farm
-	read, ok := g.Next()
-	g.read = read
-	if !ok {
+	if !g.thinking && len(g.flying) < max(g.Depth, 1) {
+		read, ok := g.Next()
+		g.thinking, g.ended = true, !ok
+		if ok {
+			f.after(read.Think, func() { g.issue(read) })
+		}
+	}
+	if g.ended && len(g.flying) == 0 {
 		g.Finished, g.Took = true, f.now-g.Start
 		delete(f.booting, g)
-		return
 	}
-	f.after(read.Think, func() {
-		g.asked = f.now
-		g.host.run(g.ask)
-	})
 }
 
-func (g *guest) ask() {
-	h := g.host
-	g.missing = 1
+func (g *guest) issue(read Read) {
+	if g.Depth > 1 { // Next is called again before this read ends
+		read.Pieces, read.Ahead, read.Later = slices.Clone(read.Pieces), slices.Clone(read.Ahead), slices.Clone(read.Later)
+	}
+	r := &reading{Read: read, guest: g, asked: g.host.farm.now}
+	g.flying, g.thinking = append(g.flying, r), false
+	g.host.run(r.ask)
+	g.think()
+}
+
+func (r *reading) ask() {
+	h := r.guest.host
+	r.missing = 1
 	if h.sched == nil {
 		return
 	}
-	need := sched.Need{Urgency: piece.Demand, Guest: g.id, Since: g.asked}
-	for ; len(g.read.Pages) > 0; g.read.Pages = g.read.Pages[1:] {
-		if page := g.read.Pages[0]; !h.Has(page.Name) {
-			h.sched.Want(page, need, g)
+	need := sched.Need{Urgency: piece.Demand, Guest: r.guest.id, Since: r.asked}
+	for ; len(r.Pages) > 0; r.Pages = r.Pages[1:] {
+		if page := r.Pages[0]; !h.Has(page.Name) {
+			h.sched.Want(page, need, r)
 			return
 		}
 	}
-	for _, ref := range g.read.Pieces {
+	for _, ref := range r.Pieces {
 		if !h.Has(ref.Name) {
-			g.missing++
-			h.sched.Want(ref, need, g)
+			r.missing++
+			h.sched.Want(ref, need, r)
 		}
 	}
-	if len(g.read.Ahead) > 0 {
-		h.sched.Prefetch(piece.Speculative, g.read.Ahead, piece.Soon)
+	if len(r.Ahead) > 0 {
+		h.sched.Prefetch(piece.Speculative, r.Ahead, piece.Soon)
 	}
-	if len(g.read.Later) > 0 {
-		h.sched.Prefetch(piece.Speculative, g.read.Later, piece.Bulk)
+	if len(r.Later) > 0 {
+		h.sched.Prefetch(piece.Speculative, r.Later, piece.Bulk)
 	}
-	g.Deliver(nil, 0)
+	r.Deliver(nil, 0)
 }
 
 // Fail is never called: a simulated read never times out.
-func (g *guest) Fail() {}
+func (r *reading) Fail() {}
 
-// Deliver counts off one piece of the read in hand.
-func (g *guest) Deliver([]byte, time.Duration) {
-	g.missing--
-	if g.missing > 0 {
+// Deliver counts off one piece.
+func (r *reading) Deliver([]byte, time.Duration) {
+	r.missing--
+	if r.missing > 0 {
 		return
 	}
-	h := g.host
-	if len(g.read.Pages) > 0 {
-		g.read.Pages = g.read.Pages[1:]
-		h.farm.after(0, func() { h.run(g.ask) })
+	g, h := r.guest, r.guest.host
+	if len(r.Pages) > 0 {
+		r.Pages = r.Pages[1:]
+		h.farm.after(0, func() { h.run(r.ask) })
 		return
 	}
-	h.farm.at(h.cpu.use(h.farm.now, h.CPUPerMessage+perMB(h.CPUPerMBRead, g.read.Bytes)), func() {
-		g.SlowestRead = max(g.SlowestRead, h.farm.now-g.asked)
+	h.farm.at(h.cpu.use(h.farm.now, h.CPUPerMessage+perMB(h.CPUPerMBRead, r.Bytes)), func() {
+		g.SlowestRead = max(g.SlowestRead, h.farm.now-r.asked)
+		g.flying = slices.DeleteFunc(g.flying, func(other *reading) bool { return other == r })
 		g.think()
 	})
 }

@@ -55,9 +55,9 @@ func (h *host) start() {
 	}
 }
 
-func (h *host) opened(sched.Client, string)               {}
-func (h *host) requested(c sched.Client, m *wire.Message) { h.sched.Requested(c, m) }
-func (h *host) closed(c sched.Client)                     { h.sched.ClientGone(c) }
+func (h *host) opened(sched.Client, string)        {}
+func (h *host) requested(c *conn, m *wire.Message) { h.sched.Requested(c, m) }
+func (h *host) closed(c sched.Client)              { h.sched.ClientGone(c) }
 
 func (h *host) Starvation() time.Duration { return h.starvation }
 
@@ -124,6 +124,6 @@ func (o *origin) start() {
 	o.server, o.queue, o.logic = o, sendqueue.Sites{Paced: true}, sched.NewOrigin()
 }
 
-func (o *origin) opened(c sched.Client, site string)        { o.logic.Opened(c, site) }
-func (o *origin) requested(c sched.Client, m *wire.Message) { o.logic.Received(c, m) }
-func (o *origin) closed(c sched.Client)                     { o.logic.Closed(c) }
+func (o *origin) opened(c sched.Client, site string) { o.logic.Opened(c, site) }
+func (o *origin) requested(c *conn, m *wire.Message) { o.logic.Received(c, m) }
+func (o *origin) closed(c sched.Client)              { o.logic.Closed(c) }

@@ -27,7 +27,7 @@ func perMB(cost time.Duration, bytes int) time.Duration { return cost * time.Dur
 // server is the program that answers a machine's links.
 type server interface {
 	opened(c sched.Client, site string)
-	requested(c sched.Client, m *wire.Message)
+	requested(c *conn, m *wire.Message)
 	closed(c sched.Client)
 }
 
@@ -49,6 +49,7 @@ type machine struct {
 	starvation                time.Duration     // what its program measures
 	deferred                  []func()          // what came due while paused
 	reaches                   map[*machine]bool // those on its own side of a cut
+	severed                   map[*machine]bool // those to which it has no path
 	absent                    bool              // it has not joined yet
 	heard                     time.Duration     // if it is silent, since when
 }
@@ -110,7 +111,7 @@ func (p *pipe) receive(bytes int, arrive func()) {
 func (p *pipe) open() bool { return p.from.canSendTo(p.to) && !p.to.paused }
 
 func (m *machine) canSendTo(to *machine) bool {
-	return (!m.mute || m.reaches[to]) && (!to.deaf || to.reaches[m])
+	return !m.severed[to] && (!m.mute || m.reaches[to]) && (!to.deaf || to.reaches[m])
 }
 
 func (p *pipe) flush() {
@@ -179,6 +180,23 @@ func (c *conn) request(m wire.Message) {
 }
 
 func (c *conn) Addr() string { return c.caller.addr }
+
+// Queue counts what link.Client's does. The machine's link stands for the card, so a piece of each caller waits in it.
+func (c *conn) Queue() time.Duration {
+	m, held := c.server(), 0
+	wait := m.up.use(m.farm.now, 0) - m.farm.now
+	for _, other := range m.conns {
+		if other.queue != nil && other.back.blocked == nil {
+			bytes, _ := other.queue.Demand()
+			held += bytes
+		}
+	}
+	wait += wireTime(held, m.Rate)
+	if bytes, since := c.queue.Demand(); bytes > 0 {
+		wait = max(wait, m.farm.now-since)
+	}
+	return wait
+}
 
 func (c *conn) Send(m *wire.Message) { c.answer(*m) }
 

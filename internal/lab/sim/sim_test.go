@@ -31,6 +31,11 @@ type storm struct {
 }
 
 func newStorm(seed uint64, hosts, rackSize int, planned bool) *storm {
+	return newDeepStorm(seed, hosts, rackSize, planned, 1)
+}
+
+// newDeepStorm has guests that make so many reads at once, and think once for all of them.
+func newDeepStorm(seed uint64, hosts, rackSize int, planned bool, depth int) *storm {
 	s := &storm{hosts: hosts, random: rand.New(rand.NewPCG(seed, 1)), faulted: map[int]bool{}}
 	s.Farm = sim.New(sim.Config{
 		Seed: seed, Hosts: hosts, RackSize: rackSize, Origins: 2,
@@ -47,9 +52,14 @@ func newStorm(seed uint64, hosts, rackSize int, planned bool) *storm {
 		}
 		tail := order[common/4:]
 		s.random.Shuffle(len(tail), func(i, j int) { tail[i], tail[j] = tail[j], tail[i] })
-		boot := sim.Boot{Host: host, Start: start, Next: func() (read sim.Read, ok bool) {
+		reads := 0
+		boot := sim.Boot{Host: host, Start: start, Depth: depth, Next: func() (read sim.Read, ok bool) {
 			n := min(len(order), 1+s.random.IntN(3))
-			read, order = sim.Read{Think: 10 * ms, Pieces: order[:n]}, order[n:]
+			read, order = sim.Read{Pieces: order[:n]}, order[n:]
+			if reads%depth == 0 {
+				read.Think = time.Duration(depth) * 10 * ms
+			}
+			reads++
 			return read, n > 0
 		}}
 		if planned {
@@ -60,9 +70,9 @@ func newStorm(seed uint64, hosts, rackSize int, planned bool) *storm {
 	return s
 }
 
-func randomStorm(seed uint64) *storm {
+func randomStorm(seed uint64, depth int) *storm {
 	random := rand.New(rand.NewPCG(seed, 2))
-	return newStorm(seed, 10+random.IntN(31), 1+random.IntN(20), random.IntN(2) == 0)
+	return newDeepStorm(seed, 10+random.IntN(31), 1+random.IntN(20), random.IntN(2) == 0, depth)
 }
 
 func (s *storm) within(span time.Duration) time.Duration {
@@ -128,10 +138,12 @@ func (s *storm) checkOriginLoad(t *testing.T, result sim.Result, limit float64) 
 
 func forSeeds(t *testing.T, count uint64, test func(t *testing.T, s *storm)) {
 	for seed := range count {
-		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
-			t.Parallel()
-			test(t, randomStorm(seed))
-		})
+		for _, depth := range []int{1, 16} {
+			t.Run(fmt.Sprintf("seed%d at depth %d", seed, depth), func(t *testing.T) {
+				t.Parallel()
+				test(t, randomStorm(seed, depth))
+			})
+		}
 	}
 }
 
@@ -220,7 +232,7 @@ func TestSwarmServesWhatItHoldsWithoutOrigins(t *testing.T) {
 func TestSeedReplaysExactly(t *testing.T) {
 	t.Parallel()
 	run := func(seed uint64) sim.Result {
-		s := randomStorm(seed)
+		s := randomStorm(seed, 16)
 		for n := range s.hosts / 2 {
 			s.fail(n, 5*time.Second)
 		}

@@ -57,8 +57,6 @@ func (f Farm) check(w *workload.Workload) error {
 		return shape.ErrAllEmpty
 	case f.fails(0) && len(f.Shape.Faults)+len(f.Shape.Late) > 0:
 		return errors.New("--fail takes no --fault or --late: write its faults with --fault too")
-	case w.Depth != 1:
-		return errors.New("a simulated guest has one read in flight: leave out --depth")
 	}
 	return nil
 }
@@ -137,6 +135,7 @@ func (s *storm) boot(ctx context.Context, farm *sim.Farm, host int) {
 		image, t := w.ImageOf(i), w.Trace(i)
 		boot := s.guides[image].opening
 		boot.Host, boot.Image, boot.Start, boot.Next = host, 1+image, place.Joins+w.Start(i)+s.Attach, s.guides[image].follow(ctx, t, s.Flush)
+		boot.Depth = w.Depth
 		s.needed[image].add(t, place.Rack)
 		farm.Boot(boot)
 	}

@@ -1,6 +1,9 @@
 package grid
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // View is the grid as one host sees it.
 type View struct {
@@ -120,4 +123,23 @@ func (v View) Counterparts() (addrs []string) {
 	}
 	slices.Sort(addrs)
 	return addrs
+}
+
+// Scouts returns up to three hosts that may have a way to the origins when this one has none: one of its row, one of another row,
+// and one of the next site. As round grows, they come to be every host of the roster. Hosts that are down count,
+// since the origins list those that they cannot hear. The seed keeps any host from being everybody's first.
+func (v View) Scouts(round int, seed uint64) []string {
+	self := v.Row()[v.host]
+	addrs := []string{v.Row()[(v.host+round)%len(v.Row())].Addr}
+	if others := v.Counterparts(); len(others) > 0 {
+		addrs = append(addrs, others[(seed+uint64(round))%uint64(len(others))])
+	}
+	bySite := map[string][]string{}
+	for _, m := range v.grid.members {
+		bySite[m.Site] = append(bySite[m.Site], m.Addr)
+	}
+	sites := slices.Sorted(maps.Keys(bySite))
+	hosts := bySite[sites[(slices.Index(sites, self.Site)+round)%len(sites)]]
+	addrs = append(addrs, hosts[(seed+uint64(round/len(sites)))%uint64(len(hosts))])
+	return slices.DeleteFunc(addrs, func(addr string) bool { return addr == self.Addr })
 }

@@ -17,6 +17,7 @@ func (s *Server) AllowDiskReads(most int64) { s.diskReads = semaphore.NewWeighte
 func (c *Client) load(item sendqueue.Item) {
 	s := c.server
 	var p *pull
+	began := s.now()
 	s.locked(func() {
 		c.queue.Park(item)
 		p = c.foreseePull(item)
@@ -34,6 +35,7 @@ func (c *Client) load(item sendqueue.Item) {
 			return
 		}
 		s.locked(func() {
+			s.lastRead.took, s.lastRead.end = s.now()-began, s.now()
 			c.pulls.end(p)
 			c.queue.Unpark(loaded)
 		})

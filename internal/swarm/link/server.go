@@ -44,8 +44,9 @@ type Server struct {
 
 	mu       sync.Mutex // guards the rest, and each Client's part of the queue
 	queue    sendqueue.Sites
-	uplinks  uplinks // nil unless paced
-	checking bool    // a stall check is scheduled
+	uplinks  uplinks                           // nil unless paced
+	checking bool                              // a stall check is scheduled
+	lastRead struct{ took, end time.Duration } // of the disk, with the wait for a turn
 }
 
 // Handler takes one link's messages, in order, and then its end. It is called by the link's reader, under none of this package's locks.
@@ -168,6 +169,24 @@ func (c *Client) Addr() string { return c.addr }
 
 // Site is the site at which the caller says that it is.
 func (c *Client) Site() string { return c.site }
+
+// Queue is how long a guest's piece would now wait: for the disk, for the card, or behind this link's earlier pieces.
+// Other links count only at the card, so one that crawls does not make the server seem full.
+func (c *Client) Queue() (wait time.Duration) {
+	s := c.server
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.now()-s.lastRead.end < s.lastRead.took {
+		wait = s.lastRead.took
+	}
+	if c.uplink != nil {
+		wait = max(wait, c.uplink.wait())
+	}
+	if bytes, since := c.queue.Demand(); bytes > 0 {
+		wait = max(wait, s.now()-since)
+	}
+	return wait
+}
 
 // Send queues a small message, ahead of all pieces. It never blocks.
 func (c *Client) Send(m *wire.Message) {

@@ -151,6 +151,16 @@ func (u *uplink) backlogged(now time.Duration) bool {
 	})
 }
 
+// wait is how long the card needs for the demand that is held back.
+func (u *uplink) wait() time.Duration {
+	held := 0
+	for _, s := range u.held {
+		bytes, _ := s.queue.Demand()
+		held += bytes
+	}
+	return time.Duration(float64(rateMemory) * float64(held) / max(u.recent, leastUplinkQueue))
+}
+
 // poll gives turns until the limit is reached. If the card ran dry meanwhile, the limit was too low, and doubles.
 func (u *uplink) poll(now time.Duration) {
 	u.measure(now)

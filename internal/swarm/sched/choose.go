@@ -60,8 +60,11 @@ func (s *Scheduler) askNext(f *fetch) {
 }
 
 // choose goes down the list: the row's delegate, a known holder, the rest of the route, perhaps the next root,
-// the origins, a search of the other rows, which moves up if no origin can be reached, and last a sweep of all hosts.
+// the origins or a gateway, a search of the other rows, which moves up if there is no way to an origin, and last a sweep of all hosts.
 func (s *Scheduler) choose(f *fetch) (*peer, wire.Mode) {
+	if p, mode := s.shortCut(f); p != nil {
+		return p, mode
+	}
 	key := f.ref.Name.Key()
 	if delegate := s.view.Row()[s.view.Delegate(key)].Addr; len(f.route) > 0 && f.route[0] == delegate {
 		if p := s.peer(delegate); s.worthAsking(f, p) {
@@ -71,7 +74,7 @@ func (s *Scheduler) choose(f *fetch) (*peer, wire.Mode) {
 	if p := s.holder(f); p != nil {
 		return p, wire.Held
 	}
-	if len(f.readers) > 0 && !slices.ContainsFunc(s.peers.origins, func(p *peer) bool { return p.failures == 0 }) {
+	if len(f.readers) > 0 && !slices.ContainsFunc(s.peers.origins, func(p *peer) bool { return p.failures == 0 }) && s.hops() == noWay {
 		if p := s.search(f); p != nil {
 			return p, wire.Held
 		}
@@ -82,12 +85,15 @@ func (s *Scheduler) choose(f *fetch) (*peer, wire.Mode) {
 	if p := s.nextRoot(f); p != nil {
 		return p, wire.Held
 	}
+	if p := s.gateway(f); p != nil {
+		return p, wire.Insist
+	}
 	if p := s.origin(f, !f.awaitsOrigin()); p != nil && f.insist {
 		return p, wire.Insist
 	} else if p != nil {
 		return p, wire.Routed
 	}
-	if len(f.readers) == 0 {
+	if len(f.readers) == 0 || s.countsOnGateway(f) {
 		return nil, 0
 	}
 	if p := s.search(f); p != nil {

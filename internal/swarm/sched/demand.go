@@ -101,7 +101,7 @@ func (s *Scheduler) Abandon(name piece.Name, r Reader) {
 }
 
 // dismissReaders fails the readers whose timeout has run out. It runs only while no origin that
-// may have the piece is linked, and not while this host's own link crawls, so a long queue fails nobody.
+// may have the piece is linked or behind a gateway, and not while this host's own link crawls, so a long queue fails nobody.
 // Only a guest waits that long for a piece that nobody has. Other work fails soon, so that it holds up nothing, and is tried again later.
 func (s *Scheduler) dismissReaders(f *fetch) {
 	if len(f.readers) == 0 {
@@ -110,6 +110,7 @@ func (s *Scheduler) dismissReaders(f *fetch) {
 	hope := slices.ContainsFunc(s.peers.origins, func(p *peer) bool {
 		return (p.state == linked || s.crawling()) && !slices.Contains(f.lacking, p)
 	})
+	hope = hope || s.countsOnGateway(f)
 	nobodyHasIt := len(f.lacking) > 0 && !s.hopeful(f) && f.sweep.next >= s.view.TourLength()
 	for i := len(f.readers) - 1; i >= 0; i-- {
 		r := &f.readers[i]
@@ -178,14 +179,13 @@ func (s *Scheduler) demand(f *fetch, fl *flow, since time.Duration) {
 	s.advance(f)
 }
 
-// admit starts what the window or the reservation allows. A guest's wait behind its own reads is no reason to
-// turn to an origin, so the hedge delay starts now.
+// admit starts what the window or the reservation allows. The wait here counts toward the hedge delay, as it does toward the deadline.
 func (s *Scheduler) admit(fl *flow) {
 	for len(fl.queue) > 0 && s.mayStart(fl) {
-		f := fl.queue[0].fetch
+		next := fl.queue[0]
 		fl.queue[0], fl.queue = turn{}, fl.queue[1:]
-		if len(f.readers) > 0 {
-			s.demand(f, fl, s.now)
+		if len(next.readers) > 0 {
+			s.demand(next.fetch, fl, next.since)
 		}
 	}
 }

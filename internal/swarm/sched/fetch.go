@@ -59,7 +59,9 @@ func (f *fetch) demanded() bool { return f.urgency == piece.Demand }
 type ask struct {
 	peer  *peer
 	at    time.Duration
-	hedge bool // it was sent although a trusted peer owed the piece
+	mode  wire.Mode
+	rank  grid.Rank // the fetch's, or for a gateway this host's hops
+	hedge bool      // it was sent although a trusted peer owed the piece
 }
 
 // fetchFor returns the piece's fetch, at least as urgent as given. A new one has asked nobody yet.
@@ -99,6 +101,14 @@ func (s *Scheduler) ask(f *fetch, p *peer, mode wire.Mode) {
 	if p.state == unlinked {
 		s.dial(p)
 	}
+	var waited time.Duration
+	if p.origin && mode == wire.Insist && f.demanded() && s.hopeful(f) { // a second copy, which a full origin puts off
+		waited = s.now - max(f.askedAt, f.demandedAt)
+	}
+	rank := f.rank
+	if p.way.hops != 0 && s.cutOff() && s.isGateway(p, s.hops()) { // whatever it was chosen as, since it is asked only once in a round
+		mode, rank = wire.Insist, s.hops()
+	}
 	p.lastUsed = s.now
 	if p.standing == halfOpen {
 		p.standing, p.trial = suspect, trial{f.ref.Name, s.now}
@@ -106,9 +116,9 @@ func (s *Scheduler) ask(f *fetch, p *peer, mode wire.Mode) {
 	if len(f.tried) == 0 {
 		f.askedAt = s.now
 	}
-	f.asks, f.tried = append(f.asks, ask{peer: p, at: s.now}), append(f.tried, p)
+	f.asks, f.tried = append(f.asks, ask{peer: p, at: s.now, mode: mode, rank: rank}), append(f.tried, p)
 	s.send(p, wire.Message{
-		Kind: wire.Ask, Name: f.ref.Name, Size: f.ref.Size, Urgency: f.urgency, Guest: f.guest, Mode: mode, Rank: f.rank,
+		Kind: wire.Ask, Name: f.ref.Name, Size: f.ref.Size, Urgency: f.urgency, Guest: f.guest, Mode: mode, Rank: rank, Time: waited,
 	})
 }
 
@@ -120,6 +130,11 @@ func (f *fetch) askOf(p *peer) int {
 func (f *fetch) dropAsk(p *peer) {
 	i := f.askOf(p)
 	f.asks = slices.Delete(f.asks, i, i+1)
+}
+
+// forget lets p be asked again in this round.
+func (f *fetch) forget(p *peer) {
+	f.tried = slices.DeleteFunc(f.tried, func(other *peer) bool { return other == p })
 }
 
 // arrived stores a piece and passes it to all who wait for it.
@@ -185,11 +200,7 @@ func (s *Scheduler) timed(f *fetch, a ask, m *wire.Message) {
 		return
 	}
 	s.judgeRace(f, a)
-	if p.origin {
-		s.noteQueue(p, min(p.queued()+m.Time, s.now-f.demandedAt))
-	} else if m.Origin > 0 && len(s.peers.origins) > 0 {
-		s.noteQueue(p, min(m.Origin-s.distanceTo(s.nthOrigin(f, 0)), s.now-f.demandedAt))
-	}
+	s.noteQueue(p, min(m.Time, s.now-f.demandedAt))
 }
 
 func (s *Scheduler) reason(f *fetch) Reason {
@@ -230,10 +241,13 @@ func (s *Scheduler) refused(p *peer, name piece.Name, holder string) {
 	}
 	f.dropAsk(p)
 	s.retract(p, name)
+	if p.way.hops != 0 {
+		s.ping(p) // it may have lost its way
+	}
 	switch _, listed := s.view.Rack(holder); {
 	case p.origin && holder != "":
 		f.lead, f.insist = holder, true
-		f.tried = slices.DeleteFunc(f.tried, func(other *peer) bool { return other == p })
+		f.forget(p)
 	case p.origin && !slices.Contains(f.lacking, p):
 		f.lacking, p.lackedAt = append(f.lacking, p), s.now
 	case listed:

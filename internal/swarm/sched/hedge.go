@@ -40,7 +40,9 @@ func (s *Scheduler) hedge(f *fetch) {
 		s.probeOrigins()
 		p = s.spareOrigin(f)
 	} else if s.hedgeIsDue(f, s.shortestQueue(nil)) && s.hopeful(f) && !s.queuedBehindOthers(f) {
-		p, mode = s.choose(f)
+		if p = s.gateway(f); p == nil || !f.guestWaits {
+			p, mode = s.choose(f)
+		}
 	}
 	if p != nil && s.affords(f) {
 		s.ask(f, p, mode)
@@ -55,14 +57,31 @@ func (s *Scheduler) hedgeIsDue(f *fetch, queue time.Duration) bool {
 	if f.guestWaits {
 		delay = readHedgeDelay
 	}
+	if f.guestWaits && s.queuedFor(readHedgeDelay/2) { // the reads behind this one have less time to spare
+		delay /= 2
+	}
 	began, asked := f.since, max(f.askedAt, f.demandedAt)
 	for _, a := range f.asks {
 		if a.hedge {
 			began, asked = max(began, a.at), max(asked, a.at)
 		}
 	}
-	queue -= s.turn() // that much is the wait for a processor, which counts once
-	return s.now-began >= delay+s.routeSlack && s.now-asked >= max(prompt, copyWeight*queue)+s.slack+s.routeDistance()
+	queue -= s.ownLink.queue // that much is this host's own, and no sign that a copy would delay others
+	return s.now-began >= delay+s.routeSlack &&
+		s.now-asked >= max(prompt, copyWeight*queue)+max(s.slack, s.routeSlack, lagWeight*s.ownLink.queue)+s.routeDistance()
+}
+
+// putOff takes an origin's word that it is too full for a second copy. It is asked again once its queue no longer explains the wait.
+func (s *Scheduler) putOff(p *peer, m *wire.Message) {
+	s.noteQueue(p, m.Time)
+	if p.trial.isFor(m.Name) && p.standing == suspect {
+		p.standing, p.trial = halfOpen, trial{}
+	}
+	if f := s.fetches[m.Name]; f != nil && f.askOf(p) >= 0 {
+		f.dropAsk(p)
+		f.forget(p)
+		s.advance(f)
+	}
 }
 
 // measureRouteSlack notes what starvation adds to a whole route. A host with many busy threads overstates its wait for a processor
@@ -83,9 +102,6 @@ func (s *Scheduler) measureRouteSlack() {
 
 // leastTurn is the part of the kernel's figure that counts even while answers are quick.
 func (s *Scheduler) leastTurn() time.Duration { return s.slack / 8 }
-
-// turn is what starvation adds to one answer.
-func (s *Scheduler) turn() time.Duration { return s.routeSlack / routeTurns }
 
 func (s *Scheduler) originLeft(f *fetch) bool {
 	return slices.ContainsFunc(s.peers.origins, func(p *peer) bool { return s.worthAsking(f, p) })

@@ -54,7 +54,7 @@ func (s *Scheduler) LinkDown(addr string) {
 
 func (s *Scheduler) linkDown(p *peer) {
 	wait := doubled(TickInterval, p.failures, maxRedial)
-	p.state, p.pinged, p.trial = broken, false, trial{}
+	p.state, p.pinged, p.trial, p.way = broken, false, trial{}, way{}
 	p.failures++
 	p.brokeAt, p.backOff = s.now, wait/2+time.Duration(s.config.Random.Int64N(int64(wait/2)))
 	for _, f := range slices.Backward(s.active) {

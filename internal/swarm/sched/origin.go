@@ -1,14 +1,24 @@
 package sched
 
 import (
+	"time"
+
 	"github.com/zeebo/xxh3"
 
 	"swarmboot/internal/platform/recent"
 	"swarmboot/internal/swarm/wire"
 )
 
+// OriginClient is a link to an origin, at the origin's end.
+type OriginClient interface {
+	Client
+	// Queue is how long a guest's piece would now wait at this origin before it left on this link.
+	Queue() time.Duration
+}
+
 // Origin is an origin's side of the protocol. It sends a piece once to each site, and points later callers
-// at the host there that got it, so that hosts whose rosters disagree do not multiply its load.
+// at the host there that got it, so that hosts whose rosters disagree do not multiply its load. Only it knows how full it is,
+// so it says that in every pong, and puts off a second copy while its queue explains the caller's wait for the first.
 type Origin struct {
 	sentTo  recent.Map[uint32] // by piece key and site: a number in addrs
 	callers map[Client]caller
@@ -43,23 +53,29 @@ func (o *Origin) Closed(c Client) {
 func (o *Origin) Links() int { return len(o.callers) }
 
 // Received takes a message from a caller.
-func (o *Origin) Received(c Client, m *wire.Message) {
+func (o *Origin) Received(c OriginClient, m *wire.Message) {
 	switch m.Kind {
 	case wire.Ask:
 		o.serve(c, m)
 	case wire.Ping:
-		c.Send(&wire.Message{Kind: wire.Pong})
+		c.Send(&wire.Message{Kind: wire.Pong, Time: c.Queue()})
 	default:
 	}
 }
 
-func (o *Origin) serve(c Client, m *wire.Message) {
+func (o *Origin) serve(c OriginClient, m *wire.Message) {
 	from := o.callers[c]
 	key := m.Name.Key() ^ from.site
 	earlier, _ := o.sentTo.Get(key)
 	if holder := o.addrs[earlier]; holder != "" && holder != c.Addr() && m.Mode != wire.Insist {
 		refuse(c, m.Name, holder)
 		return
+	}
+	if m.Time > 0 {
+		if queue := c.Queue(); m.Time < copyWeight*queue {
+			c.Send(&wire.Message{Kind: wire.Refuse, Name: m.Name, Time: queue})
+			return
+		}
 	}
 	if c.Addr() != "" { // a reader serves nobody, so it must not take the place of a host that does
 		o.sentTo.Set(key, from.id)

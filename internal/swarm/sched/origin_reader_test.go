@@ -14,6 +14,7 @@ type originsCaller struct {
 	uploads          int
 }
 
+func (c *originsCaller) Queue() time.Duration { return 0 }
 func (c *originsCaller) Addr() string         { return c.addr }
 func (c *originsCaller) Send(m *wire.Message) { c.referredTo = m.Addr }
 func (c *originsCaller) Upload(piece.Ref, piece.Urgency, wire.Guest, []byte, time.Duration, time.Duration) {

@@ -34,7 +34,9 @@ type peer struct {
 	lastHeard, lastPiece, testedAt time.Duration
 	lackedAt                       time.Duration // when an origin last had no good copy of a piece
 	path                           pace.Path
-	queue                          queueDelay
+	queue                          originQueue
+	way                            way // a host's, while this one is cut off
+	scoutedAt                      time.Duration
 
 	liveness
 	health
@@ -62,7 +64,7 @@ func (s *Scheduler) peer(addr string) *peer {
 	p := s.peers.byAddr[addr]
 	if p == nil {
 		s.peers.numbered++
-		p = &peer{addr: addr, number: s.peers.numbered, lastUsed: s.now, lastPiece: never, lackedAt: never}
+		p = &peer{addr: addr, number: s.peers.numbered, lastUsed: s.now, lastPiece: never, lackedAt: never, scoutedAt: never}
 		p.answeredAt, p.pingedAt, p.suspectedAt, p.shunnedUntil = never, never, never, never
 		s.placePeer(p)
 		s.peers.all = append(s.peers.all, p)

@@ -5,66 +5,41 @@ import (
 	"time"
 )
 
-// queueMemory is how long a wait at an origin stands for its queue. A queue comes and goes, so the latest wait alone
-// would mislead. But one that has gone must not hold a read up for long.
+// queueMemory is how long an answer tells of the queues that it passed. One that has gone must not hold a read up for long.
 const queueMemory = 2 * readHedgeDelay
 
-// queueDelay is how long guests' pieces have lately waited at the origins, by one peer's account: an origin's own answers,
-// or what a relay says of its waits.
-type queueDelay struct{ wait, at time.Duration }
+// originQueue is how long a guest's piece waits at an origin, by that origin's latest word, and then on its way here.
+type originQueue struct{ wait, at time.Duration }
 
-// current returns the wait unless it is stale. The longer a queue, the rarer are the pieces that tell of it, so the longer they count.
-func (q queueDelay) current(now time.Duration) time.Duration {
-	if now-q.at > queueMemory+min(q.wait, queueMemory) {
-		return 0
-	}
-	return q.wait
-}
-
-// noteQueue believes a longer wait at once, and a shorter one by halves: a relay that joined a fetch late has waited little.
-// A suspect's wait is a fault, and no queue.
-func (s *Scheduler) noteQueue(p *peer, wait time.Duration) {
-	if p.standing == sound {
-		p.queue = queueDelay{max(wait, (wait+p.queue.current(s.now))/2, 1), s.now}
+// noteQueue takes what an origin has just said of its queue.
+func (s *Scheduler) noteQueue(p *peer, said time.Duration) {
+	if p.origin {
+		p.queue = originQueue{said + p.queued(), s.now}
 	}
 }
 
-// reportedQueue is the longest wait at the origins that most relays tell of, and at least two. This host's own
-// link to a full origin may be idle, and its pings quick. But a relay with a slow link tells of the same waits.
-func (s *Scheduler) reportedQueue() time.Duration {
-	waits := make([]time.Duration, 0, 64)
-	for _, p := range s.peers.all {
-		if wait := p.queue.current(s.now); wait > 0 && !p.origin {
-			waits = append(waits, wait)
-		}
-	}
-	doubted := max(len(waits)/2, 1)
-	if len(waits) <= doubted {
-		return 0
-	}
-	slices.Sort(waits)
-	return waits[len(waits)-1-doubted]
-}
-
-// queueAt is how long a guest's piece may now wait at an origin. One that has long been silent is not taken to be busy for that long.
-// Relays ask their own site's origins while any works, so their waits then say nothing of another site's.
+// queueAt is how long a guest's piece may now take from an origin, apart from distance.
+// Silence may be a queue beyond its card too, but a long one is a fault.
 func (s *Scheduler) queueAt(p *peer) time.Duration {
-	reported := s.reported
-	if p.far && slices.ContainsFunc(s.peers.origins, func(o *peer) bool { return !o.far && s.trusted(o) }) {
-		reported = 0
+	silence := min(s.lag(p)-p.path.Shortest(), 2*prompt)
+	if s.now-p.queue.at > queueMemory {
+		return max(silence, 0)
 	}
-	return max(min(s.lag(p)-p.path.Shortest(), readHedgeDelay), p.queue.current(s.now), reported, s.ownLink.queue)
+	return max(silence, p.queue.wait)
 }
 
-// shortestQueue is that of the least busy origin but one.
+// shortestQueue is that of the least busy origin but one. If no other is trusted, that one has only its own word to go by.
 func (s *Scheduler) shortestQueue(but *peer) time.Duration {
 	shortest := time.Duration(-1)
 	for _, p := range s.peers.origins {
-		if p != but && p.state == linked && (shortest < 0 || s.queueAt(p) < shortest) {
+		if p != but && s.trusted(p) && (shortest < 0 || s.queueAt(p) < shortest) {
 			shortest = s.queueAt(p)
 		}
 	}
-	return max(shortest, 0)
+	if shortest < 0 && but != nil {
+		shortest = s.queueAt(but)
+	}
+	return max(shortest, s.ownLink.queue)
 }
 
 // queueOnEveryWay is the queue that no choice of origin avoids, be it at their links or at this host's.
@@ -74,7 +49,7 @@ func (s *Scheduler) queueOnEveryWay() time.Duration {
 	if slices.ContainsFunc(s.peers.origins, sendsFromAfar) {
 		return s.ownLink.queue
 	}
-	return max(s.shortestQueue(nil), s.ownLink.queue)
+	return s.shortestQueue(nil)
 }
 
 // backedUp reports that guests' requests pile up on this host's link to an origin. TCP does not share a full link

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/swarm/grid"
 	"swarmboot/internal/swarm/wire"
 )
 
@@ -16,7 +17,8 @@ type waiter struct {
 	client  Client
 	urgency piece.Urgency
 	guest   wire.Guest
-	held    bool // it may wait only for a piece on its way from an origin
+	mode    wire.Mode
+	rank    grid.Rank // the sender's, or its hops if it is cut off and insists
 	since   time.Duration
 }
 
@@ -37,7 +39,7 @@ func (s *Scheduler) Requested(c Client, m *wire.Message) {
 			s.dropWaiter(f, i)
 		}
 	case wire.Ping:
-		c.Send(&wire.Message{Kind: wire.Pong, Size: uint32(s.relayed[c])})
+		s.pong(c, m)
 	case wire.Subscribe:
 		s.subscribed(c)
 	default:
@@ -68,7 +70,7 @@ func (s *Scheduler) serve(c Client, m *wire.Message) {
 	if _, i := s.waiterOf(c, m.Name); i >= 0 {
 		return
 	}
-	if !s.mayWait(m) || s.relayed[c] >= maxRelayed || s.fetches[m.Name] == nil && s.declinesRelaying() {
+	if !s.mayWait(m) || s.relayed[c] >= maxRelayed || m.Mode == wire.Routed && s.fetches[m.Name] == nil && s.shortOfLink() {
 		refuse(c, m.Name, s.advertiser(m.Name))
 		return
 	}
@@ -78,7 +80,14 @@ func (s *Scheduler) serve(c Client, m *wire.Message) {
 		f.route = slices.DeleteFunc(f.route, s.inRow)
 	}
 	s.relayed[c]++
-	f.waiters = append(f.waiters, waiter{c, m.Urgency, m.Guest, m.Mode != wire.Routed, s.now})
+	f.waiters = append(f.waiters, waiter{c, m.Urgency, m.Guest, m.Mode, m.Rank, s.now})
+	if m.Mode == wire.Insist { // the route may lead back to the sender
+		f.route = nil
+		if !s.serves(f, f.waiters[len(f.waiters)-1]) {
+			f.retryAt, f.tried = 0, f.tried[:0]
+			s.askNext(f)
+		}
+	}
 	s.advance(f)
 }
 
@@ -87,8 +96,10 @@ func (s *Scheduler) serve(c Client, m *wire.Message) {
 func (s *Scheduler) mayWait(m *wire.Message) bool {
 	f := s.fetches[m.Name]
 	switch {
-	case m.Mode != wire.Routed:
-		return f != nil && f.awaitsOrigin()
+	case m.Mode == wire.Insist:
+		return s.hops() < m.Rank
+	case m.Mode == wire.Held:
+		return f != nil && s.serves(f, waiter{mode: wire.Held})
 	case f != nil:
 		return f.rank < m.Rank
 	default:
@@ -102,10 +113,22 @@ func (f *fetch) awaitsOrigin() bool {
 	return slices.ContainsFunc(f.asks, func(a ask) bool { return a.peer.origin })
 }
 
+// serves reports whether the fetch has an open request that the waiter may wait for.
+func (s *Scheduler) serves(f *fetch, w waiter) bool {
+	switch w.mode {
+	case wire.Held:
+		return f.awaitsOrigin() && !s.cutOff() // or else the waiter may be this host's gateway
+	case wire.Insist:
+		return slices.ContainsFunc(f.asks, func(a ask) bool { return a.leadsOut(w.rank) })
+	default:
+		return len(f.asks) > 0
+	}
+}
+
 // dismissWaiters refuses the requests that would do better elsewhere.
 func (s *Scheduler) dismissWaiters(f *fetch) {
 	f.waiters = slices.DeleteFunc(f.waiters, func(w waiter) bool {
-		if len(f.asks) > 0 && (!w.held || f.awaitsOrigin()) {
+		if s.serves(f, w) {
 			return false
 		}
 		s.release(w.client)

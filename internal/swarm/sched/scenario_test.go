@@ -120,6 +120,7 @@ func (s *stage) do(st step) error {
 		for addr := range strings.SplitSeq(rest[0], ",") {
 			a := s.actor(addr)
 			a.does, a.holder, a.delay, a.takes = rest[1], st.options["holder"], st.duration("delay", "1ms"), st.duration("takes", "0s")
+			a.says, a.hops = st.duration("says", "0s"), grid.Rank(st.number("hops", 0))
 			a.connect()
 		}
 	case "root-credit":
@@ -201,6 +202,9 @@ func (s *stage) hear(a *actor, what string, refs []piece.Ref, st step) error {
 			Kind: kinds[what], Name: ref.Name, Size: ref.Size, Keys: []uint64{ref.Name.Key()},
 			Urgency: piece.Urgency(st.choice(urgencies)), Mode: wire.Mode(st.choice(modes)),
 			Guest: wire.Guest(st.number("guest", 0)), Rank: grid.Rank(st.number("rank", 255)),
+		}
+		if m.Kind == wire.Ping {
+			m.Rank = grid.Rank(st.number("rank", 1))
 		}
 		if m.Kind == wire.Have {
 			s.sched.Received(a.addr, &m)

@@ -92,10 +92,10 @@ type Scheduler struct {
 	window           window
 	firstGuest       wire.Guest    // the label of guest 0, which differs from host to host
 	behind, stranded bool          // see watchGuests; as of the last tick
-	reported         time.Duration // reportedQueue, likewise
 	standingQueue    time.Duration // queueOnEveryWay, likewise
 	distances        distances     // likewise
 	ownLink          ownLink
+	scouting         scouting
 
 	relayed     map[Client]int // how many waiters each client has
 	batches     []batch        // at most one for each client
@@ -169,7 +169,11 @@ func (s *Scheduler) Received(addr string, m *wire.Message) {
 	case wire.Piece:
 		s.arrived(p, m)
 	case wire.Refuse:
-		s.refused(p, m.Name, m.Addr)
+		if m.Time > 0 {
+			s.putOff(p, m)
+		} else {
+			s.refused(p, m.Name, m.Addr)
+		}
 	case wire.Have:
 		s.advertised(p, m.Keys)
 	default:
@@ -191,12 +195,12 @@ func (s *Scheduler) Tick() {
 	if !s.overslept {
 		s.measureDistances()
 		s.measureRouteSlack()
-		s.reported = s.reportedQueue()
 		s.standingQueue = s.queueOnEveryWay()
 		s.examine()
 		s.watchGuests()
 		s.watchOwnLink()
 		next := s.watchPeers()
+		next = min(next, s.scout())
 		for _, f := range slices.Backward(s.active) {
 			s.review(f)
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/swarm/grid"
 	"swarmboot/internal/swarm/wire"
 )
 
@@ -37,6 +38,8 @@ type actor struct {
 	does       string
 	delay      time.Duration // of every answer
 	takes      time.Duration // added for a piece
+	says       time.Duration // in its pongs: an origin's queue, or the age of a host's way
+	hops       grid.Rank     // of that way
 	holder     string
 	link       int // counts dials and hang-ups; answers on an earlier link are lost
 	owes       []piece.Name
@@ -130,10 +133,10 @@ func (s *stage) Dial(addr string, _ bool) {
 // connect ends a dial, or a link to a peer that has gone down.
 func (a *actor) connect() {
 	switch {
-	case a.does == "down":
+	case a.does == "down" && a.sched.peers.byAddr[a.addr] != nil:
 		a.link++
 		a.after(a.delay, func() { a.sched.LinkDown(a.addr) })
-	case a.connecting && a.does != "silent":
+	case a.connecting && a.does != "silent" && a.does != "down":
 		a.connecting = false
 		a.answer(a.delay, wire.Message{Kind: wire.Hello})
 	}
@@ -175,7 +178,7 @@ func (s *stage) Send(addr string, m *wire.Message) {
 			how += fmt.Sprint(", guest ", s.guest(m.Guest))
 		}
 		s.note(name, "ask %s (%s)", addr, how)
-		a.asked(m.Name, m.Mode)
+		a.asked(m.Name, m.Mode, m.Time)
 	case wire.Promote:
 		s.note(name, "promote at %s (%s)", addr, urgencies[m.Urgency])
 	case wire.Cancel:
@@ -191,10 +194,12 @@ func (s *stage) Send(addr string, m *wire.Message) {
 		s.note(name, "subscribe to %s", addr)
 	case wire.Ping:
 		s.note(name, "ping %s", addr)
+		pong := wire.Message{Kind: wire.Pong, Rank: a.hops, Time: a.says}
 		if a.does == "relays" {
-			a.answer(a.delay, wire.Message{Kind: wire.Pong, Size: uint32(len(a.owes))})
-		} else if a.does != "silent" && a.does != "paused" && a.does != "down" {
-			a.answer(a.delay, wire.Message{Kind: wire.Pong})
+			pong.Size = uint32(len(a.owes))
+		}
+		if a.does != "silent" && a.does != "paused" && a.does != "down" {
+			a.answer(a.delay, pong)
 		}
 	default:
 	}
@@ -211,8 +216,10 @@ func (s *stage) guest(label wire.Guest) string {
 // filler stands for every piece's bytes.
 var filler [piece.MaxStored]byte
 
-func (a *actor) asked(name piece.Name, mode wire.Mode) {
+func (a *actor) asked(name piece.Name, mode wire.Mode, waited time.Duration) {
 	switch {
+	case waited > 0 && waited < copyWeight*a.says:
+		a.answer(a.delay, wire.Message{Kind: wire.Refuse, Name: name, Time: a.says})
 	case a.does == "refuses" || a.does == "redirects" && mode != wire.Insist:
 		a.answer(a.delay, wire.Message{Kind: wire.Refuse, Name: name, Addr: strings.Replace(a.holder, "*", a.names[name], 1)})
 	case a.does == "lies":
@@ -252,7 +259,11 @@ func (a *actor) Send(m *wire.Message) {
 	case wire.Refuse:
 		a.note(m.Name, "refuse %s, naming %s", a.addr, cmp.Or(m.Addr, "nobody"))
 	case wire.Pong:
-		a.note(m.Name, "answer %s's ping: relaying %d", a.addr, m.Size)
+		way := ""
+		if m.Rank != 0 {
+			way = fmt.Sprintf(", hops %d, heard %d ms ago", m.Rank, m.Time.Milliseconds())
+		}
+		a.note(m.Name, "answer %s's ping: relaying %d%s", a.addr, m.Size, way)
 	default:
 	}
 }

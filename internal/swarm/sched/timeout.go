@@ -122,7 +122,7 @@ func (s *Scheduler) probeOrigins() {
 func (s *Scheduler) ping(p *peer) {
 	if !p.pinged && (p.state == linked || p.state == dialling) {
 		p.pinged, p.pingedAt = true, s.now
-		s.send(p, wire.Message{Kind: wire.Ping})
+		s.send(p, wire.Message{Kind: wire.Ping, Rank: s.hops()})
 	}
 }
 
@@ -151,7 +151,9 @@ func (s *Scheduler) answeredPing(p *peer, m *wire.Message) {
 	p.pinged = false
 	s.answered(p, took)
 	if p.origin {
-		s.noteQueue(p, 2*p.queued()) // a pong passes the origin's own queue, and sees about half of the wait
+		s.noteQueue(p, m.Time)
+	} else {
+		s.noteWay(p, m)
 	}
 	if m.Size > 0 {
 		p.lastWork = s.now

@@ -180,6 +180,15 @@ func (l *Link) Foremost() Item {
 	return next
 }
 
+// Demand returns about how many bytes guests wait for, and when the piece that is next was asked for.
+func (l *Link) Demand() (bytes int, since time.Duration) {
+	next, due := l.Next()
+	if !due || next.Urgency != piece.Demand {
+		return 0, 0
+	}
+	return (len(l.waiting[piece.Demand]) + len(l.loaded)) * next.Size(), next.Asked
+}
+
 // nextLine returns the list whose first piece is due, if there is one.
 func (l *Link) nextLine() *[]Item {
 	switch {

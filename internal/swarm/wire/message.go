@@ -20,17 +20,17 @@ type Kind uint8
 // Messages from the caller, then from the server.
 const (
 	Hello     Kind = iota + 1 // Size (the version), Site, Addr (the caller's); the server answers in kind, with any host ID as Addr
-	Ask                       // Name, Size, Urgency, Guest, Mode, Rank
+	Ask                       // Name, Size, Urgency, Guest, Mode, Rank, Time (waited so far, if this asks an origin for a second copy)
 	Promote                   // Name, Urgency, Guest: an open request became more urgent
 	Cancel                    // Name
 	Complain                  // Name: the bytes sent for it were wrong
 	Got                       // the oldest Mark that is not yet answered has arrived
-	Ping                      // answered by Pong
+	Ping                      // Rank (the caller's hops to an origin, or 255); answered by Pong
 	Subscribe                 // send Have from now on
 
 	Piece  // Name, Data, Time (since the request arrived), Origin; from a caller, it is filler
-	Refuse // Name, Addr (a host that may hold it, if any)
-	Pong   // Size: how many of the link's requests wait for the server's own sources
+	Refuse // Name, Addr (a host that may hold it, if any), Time (an origin's queue, if it puts a second copy off)
+	Pong   // Size: how many of the link's requests wait for its own sources; Time: an origin's queue, or the age of a host's way, which has Rank hops
 	Have   // Keys: verified and synced here
 	_      // a hint that older hosts send, which is ignored
 	Mark   // ends a batch of pieces, and is answered by Got
@@ -46,7 +46,8 @@ const (
 	Routed Mode = iota
 	// Held asks a host for what it holds or is getting straight from an origin.
 	Held
-	// Insist asks an origin to send the piece whoever else has it.
+	// Insist asks an origin to send the piece whoever else has it. It asks a host to fetch the piece from an origin
+	// for a caller that is cut off, and Rank is then the caller's hops.
 	Insist
 )
 
