@@ -2,9 +2,12 @@ package files
 
 import (
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"swarmboot/internal/diskfile"
@@ -181,4 +184,35 @@ func TestCommitRefusesADiskWhoseFileWasForcedAtAnotherPath(t *testing.T) {
 	must.Pass(t, unix.Unmount(h.path, unix.MNT_DETACH))
 	_ = unix.Unmount(other, unix.MNT_FORCE) // it aborts the connection, and then finds the mount busy
 	h.expectRefusalAfter(guest, "umount --force")
+}
+
+// N3200: the node asked at a connection's first write whether its process served the file, and a killed server no longer did.
+func TestCommitTakesADiskWhoseKilledServerLeftAWriteBehind(t *testing.T) {
+	h := newHost(t)
+	h.attach("--file disk")
+	guest := h.open(os.O_RDWR | unix.O_DIRECT)
+	must.Pass(t, h.Hosts.Pause())
+	var written errgroup.Group
+	written.Go(func() error { _, err := guest.WriteAt(filled(1, page), 0); return err })
+	h.until("the write is in the node's socket", func() bool { return h.hasUnreadBytes(h.server()) })
+	h.replaceServer()
+	must.Pass(t, h.Hosts.Resume(), written.Wait(), guest.Close())
+	h.run("commit vm --name next")
+}
+
+// hasUnreadBytes reports whether a process has sent something through a Unix socket that the other end has yet to read.
+func (h *host) hasUnreadBytes(sender process.ID) bool {
+	handle := must.Get(unix.PidfdOpen(sender.PID, 0))
+	defer unix.Close(handle)
+	return slices.ContainsFunc(must.Get(must.Get(procfs.NewProc(sender.PID)).FileDescriptors()), func(theirs uintptr) bool {
+		fd, err := unix.PidfdGetfd(handle, int(theirs), 0)
+		if err != nil { // it has been closed since
+			return false
+		}
+		defer unix.Close(fd)
+		if _, err := unix.Getpeername(fd); err != nil {
+			return false
+		}
+		return must.Get(unix.IoctlGetInt(fd, unix.SIOCOUTQ)) >= page
+	})
 }

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"swarmboot/internal/node/clients"
 	"swarmboot/internal/node/mounts"
 	"swarmboot/internal/node/nodeapi"
@@ -73,7 +71,7 @@ func (t *Table) Mount(ctx context.Context, asked nodeapi.Mount) (struct{}, error
 func (t *Table) Unmount(ctx context.Context, asked nodeapi.Mount) (struct{}, error) {
 	return withVM(ctx, t, asked.VM, func(ctx context.Context, _ *vm) (none struct{}, _ error) {
 		v, _, err := t.servedAt(ctx, asked.VM, asked.Socket)
-		stays := func(m mounts.Mount) bool { return m.InSight() || !m.IsServedBy(nodeapi.CallerOf(ctx).Process.PID) }
+		stays := func(m mounts.Mount) bool { return m.InSight() || !m.IsServedBy(mounts.PeerOf(nodeapi.CallerOf(ctx).Process)) }
 		if err != nil || slices.ContainsFunc(t.mounts.Of(asked.Socket), stays) {
 			return none, err
 		}
@@ -108,25 +106,24 @@ func (t *Table) awaitNoOtherFile(ctx context.Context, m mounts.Mount) error {
 }
 
 // holderOf reports whether a process serves a writable file of a disk, and returns what names that file for all its servers.
-func (t *Table) holderOf(v *vm, slot int, server process.ID) (process.ID, bool) {
+func (t *Table) holderOf(v *vm, slot int, server mounts.Peer) (process.ID, bool) {
 	if found := t.mounts.Of(t.socket(v.record, slot)); len(found) > 0 {
-		return found[0].Holder, found[0].IsServedBy(server.PID)
+		return found[0].Holder, found[0].IsServedBy(server)
 	}
-	session, err := unix.Getsid(server.PID) // 0.6.0 told the node of no file
-	return process.ID{PID: session}, err == nil && v.writable() && server.Name() == clients.FileServer
+	return process.ID{PID: server.Session}, server.Session != 0 && server.IsServer && v.writable() // 0.6.0 told the node of no file
 }
 
 // leaveToFile keeps a new connection from writing to a disk that another process serves as a file.
 // It reports false for a connection that must not be served at all: the server of a file that the node has not been told of
 // would cache pages that the disk's writer then changes. That server dials again.
-func (t *Table) leaveToFile(pass *clients.Pass, socket string, pid int) (serve bool) {
+func (t *Table) leaveToFile(pass *clients.Pass, socket string, peer mounts.Peer) (serve bool) {
 	pass.Restrict(func() error {
-		if found := t.mounts.Of(socket); len(found) > 0 && !found[0].IsServedBy(pid) {
+		if found := t.mounts.Of(socket); len(found) > 0 && !found[0].IsServedBy(peer) {
 			return fmt.Errorf("the disk is mounted as the file %q, which is its only writer: write to that file, or unmount and close it%s", found[0].Path, ifUnseen(found[0]))
 		}
 		return nil
 	})
-	return !pass.IsFileBesideWriter() || slices.ContainsFunc(t.mounts.Of(socket), func(m mounts.Mount) bool { return m.IsServedBy(pid) })
+	return !pass.IsFileBesideWriter() || slices.ContainsFunc(t.mounts.Of(socket), func(m mounts.Mount) bool { return m.IsServedBy(peer) })
 }
 
 // holeUnit is the size of a file's blocks. As in any file system, a block is data if any of it is: qemu-img rounds a hole up

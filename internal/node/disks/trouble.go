@@ -11,6 +11,7 @@ import (
 
 	"swarmboot/internal/disk/device"
 	"swarmboot/internal/node/ledger"
+	"swarmboot/internal/node/mounts"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/process"
@@ -139,7 +140,7 @@ func (t *Table) noting(pass device.Pass, v *vm, c *continuity, slot int, peer ne
 		linked := v.record.Fence != process.Moment{}
 		return disk.IsAwaitedBy(arguments, wait) || linked && disk.IsAwaitedThroughLinksBy(arguments, peer.LocalAddr().String(), wait)
 	}
-	holder, servesFile := t.holderOf(v, slot, guest)
+	holder, servesFile := t.holderOf(v, slot, mounts.PeerOf(guest))
 	return notingPass{pass, func() {
 		v.ledger.Arrived(guest, waited)
 		if servesFile {

@@ -18,6 +18,7 @@ import (
 	"swarmboot/internal/node/clients"
 	"swarmboot/internal/node/datadir"
 	"swarmboot/internal/node/ledger"
+	"swarmboot/internal/node/mounts"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/node/slots"
@@ -241,7 +242,7 @@ func (t *Table) admit(ctx context.Context, v *vm, c *continuity, slot int, peer 
 		if pass == nil {
 			return nil, net.ErrClosed
 		}
-		if !t.leaveToFile(pass, t.socket(v.record, slot), caller.Process.PID) {
+		if !t.leaveToFile(pass, t.socket(v.record, slot), mounts.PeerOf(caller.Process)) {
 			pass.Leave(false)
 			return nil, net.ErrClosed
 		}

@@ -42,13 +42,24 @@ func New(socket, path, device string, holder process.ID) Mount {
 	return Mount{Socket: socket, Path: path, Device: device, Superblock: superblockOf(device), Holder: holder}
 }
 
+// Peer is what tells whether a process serves a file. It must be noted when the process connects, since its requests can outlive it.
+type Peer struct {
+	Session  int // 0 if the process had gone
+	IsServer bool
+}
+
+// PeerOf describes a process as it is now.
+func PeerOf(id process.ID) Peer {
+	session, _ := unix.Getsid(id.PID) // it is -1 on failure
+	return Peer{Session: max(session, 0), IsServer: id.Name() == clients.FileServer}
+}
+
 // IsServedBy reports whether a process is one of the file's servers.
-func (m Mount) IsServedBy(pid int) bool {
+func (m Mount) IsServedBy(p Peer) bool {
 	if m.Holder.OutOfSight() {
-		return process.Of(pid).Name() == clients.FileServer
+		return p.IsServer
 	}
-	session, err := unix.Getsid(pid)
-	return err == nil && session == m.Holder.PID
+	return p.Session != 0 && p.Session == m.Holder.PID
 }
 
 // Set is a node's mounts. A disk has at most one. The zero value is empty.

@@ -57,7 +57,7 @@ func TestTheNodesNextRunFindsTheMountsThatLast(t *testing.T) {
 	if got := next.Of("a", "b", "c", "d"); !slices.Equal(got, []Mount{first, second}) {
 		t.Errorf("it found %+v", got)
 	}
-	if !first.IsServedBy(os.Getpid()) || second.IsServedBy(os.Getpid()) {
+	if self := PeerOf(process.Of(os.Getpid())); !first.IsServedBy(self) || second.IsServedBy(self) {
 		t.Error("a file's servers should be the processes of its holder's session")
 	}
 }
