@@ -127,12 +127,22 @@ func (c *connection) leave(client *nbd.Client) {
 	}
 }
 
-// hangUp is for a file that has been unmounted, and whose last release may never come. A server that ends without it has failed a guest.
+// hangUp is for a file that gets no more requests, and whose last release may so never come. A server that ends without it has failed a guest.
 func (c *connection) hangUp() {
 	c.opens.Store(0)
 	c.wake()
 	c.connected.Lock()
 	defer c.connected.Unlock()
+}
+
+// awaitSignOff follows hangUp. It returns once a node that had dropped the connection has seen it come back and end, or ctx has ended.
+func (c *connection) awaitSignOff(ctx context.Context) {
+	for c.isCutOff() {
+		if !retry.Sleep(ctx, redialEvery) {
+			return
+		}
+	}
+	c.hangUp() // which waits for the goodbye
 }
 
 // withdrawIfClosed is one step, so that no open returns on the strength of a client that is about to hang up.

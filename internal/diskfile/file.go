@@ -19,6 +19,8 @@ type file struct {
 	node       *connection
 	handles    *handles
 	attributes *attributes
+	pin        *pin
+	direct     directWrites
 	point      *os.File
 	refused    func(cause error) // hears of a refused write before its caller does
 	seek       func(from int64, hole bool) (int64, error)
@@ -84,7 +86,7 @@ func (f *file) addHandle(id uint64, opener user, access uint8) fuse.Status {
 		late := time.Since(began) > clients.PartingTime
 		added, err := f.handles.open(id, opener, access, func(writer user) bool { return access == syscall.O_RDONLY || late && writer == kernel })
 		if added {
-			f.node.countOpens(1)
+			f.countOpens(1)
 		}
 		if !errors.Is(err, errOtherWriter) {
 			return fuse.ToStatus(err)
@@ -96,8 +98,14 @@ func (f *file) addHandle(id uint64, opener user, access uint8) fuse.Status {
 
 func (f *file) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	if f.handles.release(in.Fh) {
-		f.node.countOpens(-1)
+		f.countOpens(-1)
 	}
+}
+
+// countOpens lets go of the file system first, so that an unmounted file has gone by the time that the node sees it closed.
+func (f *file) countOpens(change int64) {
+	f.pin.countOpens(change)
+	f.node.countOpens(change)
 }
 
 // claim says whether a handle may change the disk. Any thread may write a mapped page back, through the handle that was last mapped for writing.
@@ -175,7 +183,16 @@ func (f *file) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, 
 	if isDurable(in) {
 		write = (*nbd.Client).WriteDurablyAt
 	}
-	return uint32(len(p)), f.node.do(in.Unique, func(c *nbd.Client) error { return write(c, p, int64(in.Offset)) })
+	if writesDirectly(in) {
+		f.direct.begin(in.Unique, in.Offset, p)
+	}
+	return uint32(len(p)), f.node.do(in.Unique, func(c *nbd.Client) error {
+		send := func() error { return write(c, p, int64(in.Offset)) }
+		if writesBack(in) {
+			return f.direct.writeBack(in.Offset, p, send)
+		}
+		return send()
+	})
 }
 
 // isDurable reports whether a write needs FUA. The kernel sends no fsync after an asynchronous direct write.

@@ -116,7 +116,7 @@ func TestEveryWayToSyncReachesTheNode(t *testing.T) {
 	socket, seen, _ := playNode(t)
 	node := newConnection(t.Context(), File{Socket: socket, DelaySeconds: 60}, new(relay).setPipeline)
 	go node.maintain(t.Context(), false, nil, func() {})
-	f := &file{size: 4096, node: node, handles: &handles{table: must.Get(newTable())}}
+	f := &file{size: 4096, node: node, pin: new(pin), handles: &handles{table: must.Get(newTable())}}
 
 	var first, second fuse.OpenOut
 	f.Open(nil, &fuse.OpenIn{InHeader: fuse.InHeader{Unique: 1}, Flags: syscall.O_RDWR}, &first)

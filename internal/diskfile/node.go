@@ -8,10 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"swarmboot/internal/node/clients"
-	nodemounts "swarmboot/internal/node/mounts"
 	"swarmboot/internal/node/nodeapi"
-	"swarmboot/internal/platform/process"
 	"swarmboot/internal/platform/retry"
 )
 
@@ -20,8 +17,7 @@ type nodeClient struct {
 	Data, VM string
 	Files    []File
 
-	announced                []nodemounts.Mount // by this process, as it sees them in /sys
-	missingSince, lastMissed time.Time          // of the data folder
+	missingSince, lastMissed time.Time // of the data folder
 }
 
 func (c *nodeClient) node() nodeapi.Client { return nodeapi.Client{Data: c.Data} }
@@ -71,14 +67,8 @@ func (c *nodeClient) Seek(ctx context.Context, socket string, from int64, hole b
 	return c.node().Seek(ctx, nodeapi.Seek{VM: c.VM, Socket: socket, From: from, Hole: hole})
 }
 
-// superblock describes the file that is at the path now, so that a later one can be told from it.
-func (m mounted) superblock() nodemounts.Mount {
-	return nodemounts.New(m.Socket, m.Path, deviceAt(m.Path), process.Of(os.Getpid()))
-}
-
 // announce makes a new file its disk's only writer.
 func (c *nodeClient) announce(ctx context.Context, m mounted) error {
-	c.announced = append(c.announced, m.superblock())
 	_, err := nodeapi.OverRestart(ctx, slog.New(slog.DiscardHandler), time.Time{}, func() (struct{}, error) {
 		return c.node().Mount(ctx, nodeapi.Mount{VM: c.VM, Socket: m.Socket, Path: m.Path, Device: deviceAt(m.Path)})
 	})
@@ -87,28 +77,9 @@ func (c *nodeClient) announce(ctx context.Context, m mounted) error {
 
 // reportEnd frees the sockets of a file that gets no further server, if that is known to be closed. A node without /sys depends on it.
 func (c *nodeClient) reportEnd(ctx context.Context, m mounted) {
-	if !m.ReadOnly && !isGone(m.Socket) && c.isClosed(ctx, m) {
+	if _, open, err := loadHandles(m.handles); err == nil && open == 0 && !m.ReadOnly && !isGone(m.Socket) {
 		_, _ = c.node().Unmount(ctx, nodeapi.Mount{VM: c.VM, Socket: m.Socket}) // the sockets then go on refusing, and say what to do
 	}
-}
-
-func (c *nodeClient) isClosed(ctx context.Context, m mounted) bool {
-	if _, open, err := loadHandles(m.handles); err == nil && open == 0 {
-		return true
-	}
-	// The kernel drops a last release that an unmount overtakes. Only /sys tells that from a forced unmount of an open file.
-	i := slices.IndexFunc(c.announced, func(own nodemounts.Mount) bool { return own.Socket == m.Socket })
-	if i < 0 || !m.ended() {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, clients.PartingTime)
-	defer cancel()
-	for c.announced[i].Lasts() {
-		if !retry.Sleep(ctx, lookEvery) {
-			return false
-		}
-	}
-	return true
 }
 
 // TooOld implements Node. It waits for the node only on a guest's behalf, since the server asks again for itself.

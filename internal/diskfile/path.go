@@ -97,12 +97,6 @@ func mountedAt(path string) (string, error) {
 	return "", err
 }
 
-// isMounted reports whether a socket's file is mounted at any path.
-func isMounted(socket string) bool {
-	all, _ := mounts() // an error only hides mounts
-	return slices.ContainsFunc(all, func(mount *mountinfo.Info) bool { return mount.Source == socket })
-}
-
 // deviceAt returns the device of the file that is mounted at a path, or "". It needs no server.
 func deviceAt(path string) string {
 	all, _ := mounts() // the node does without the number

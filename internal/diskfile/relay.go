@@ -40,6 +40,8 @@ type relay struct {
 	handles    *handles
 	attributes *attributes
 	pages      *pages
+	direct     *directWrites
+	pin        *pin
 	protocol   *fuse.ProtocolServer
 
 	mu       sync.Mutex
@@ -60,12 +62,14 @@ func newRelay(ctx context.Context, m mounted, node Node, giveUp func()) (*relay,
 	r := &relay{device: int(m.device.Fd()), file: m, handles: handles, attributes: attributes, pages: &pages{device: m.device}}
 	r.pages.exist.Store(len(handles.rows) > 0)
 	r.node = newConnection(ctx, m.File, r.setPipeline)
-	r.node.countOpens(open)
 	root := &file{
-		RawFileSystem: fuse.NewDefaultRawFileSystem(), node: r.node, handles: handles, attributes: attributes, point: m.point, size: m.Size, readOnly: m.ReadOnly,
+		RawFileSystem: fuse.NewDefaultRawFileSystem(), node: r.node, handles: handles, attributes: attributes, pin: newPin(m.File),
+		point: m.point, size: m.Size, readOnly: m.ReadOnly,
 		refused: func(cause error) { node.NoteRefusal(ctx, cause) },
 		seek:    func(from int64, hole bool) (int64, error) { return node.Seek(ctx, m.Socket, from, hole) },
 	}
+	root.countOpens(open)
+	r.direct, r.pin = &root.direct, root.pin
 	r.protocol = fuse.NewProtocolServer(root, &fuse.MountOptions{
 		MaxWrite: maxWrite, MaxBackground: 64, DisableXAttrs: true, ExplicitDataCacheControl: true,
 		ExtraCapabilities: fuse.CAP_ASYNC_DIO,
@@ -99,8 +103,9 @@ func (r *relay) releaseKilled(ctx context.Context) {
 	}
 }
 
-// run returns when the file has been unmounted, and its last user has closed it.
+// run returns when the file has been unmounted and its last user has closed it, or when it has been forced from its users.
 func (r *relay) run() {
+	defer r.pin.end()
 	input := residentBuffer()
 	for {
 		fromKernel, fromNode := r.await()
@@ -199,7 +204,11 @@ func (r *relay) pass(request []byte) bool {
 	default:
 		return false
 	}
-	r.passed[header.Unique] = bytes.Clone(request)
+	request = bytes.Clone(request)
+	r.passed[header.Unique] = request
+	if header.Opcode == opWrite && writesDirectly(write) {
+		r.direct.begin(header.Unique, write.Offset, request[unsafe.Sizeof(*write):][:write.Size])
+	}
 	return true
 }
 
@@ -238,11 +247,16 @@ func changedBy(in *fuse.InHeader) span {
 // finishChange has a write or a zeroing answered, with the file's time and its cached pages up to date. It never waits, and keeps nothing of in.
 func (r *relay) finishChange(in *fuse.InHeader, status fuse.Status, reply func()) {
 	r.attributes.touch()
-	changed, write := changedBy(in), (*fuse.WriteIn)(unsafe.Pointer(in))
-	switch stray := r.node.waiting.end(in.Unique); {
+	id, changed, write := in.Unique, changedBy(in), (*fuse.WriteIn)(unsafe.Pointer(in))
+	stray := r.node.waiting.end(id)
+	if !stray && in.Opcode == opWrite && writesDirectly(write) && r.pages.exist.Load() {
+		r.direct.keep(id)
+		go func() { r.pages.drop(changed); r.direct.end(id); reply() }()
+		return
+	}
+	r.direct.end(id)
+	switch {
 	case stray: // releaseKilled answers it
-	case in.Opcode == opWrite && writesDirectly(write) && r.pages.exist.Load():
-		go func() { r.pages.drop(changed); reply() }()
 	case status.Ok():
 		reply()
 	case in.Opcode == opWrite && writesBack(write): // The drop would wait for the write-back's end.

@@ -127,14 +127,16 @@ func Serve(ctx context.Context, files []File, node Node, holder func() *exec.Cmd
 			return err
 		}
 		relays, connections = append(relays, r), append(connections, r.node)
-		own := m.superblock()
 		running.Go(func() {
 			r.run()
-			// An unmount would have removed each of its mounts first. The disk may have its next file by now, which only /sys tells from this one.
-			if isMounted(m.Socket) && own.Lasts() && !m.ReadOnly && r.node.isOpen() {
+			forced := !m.ReadOnly && r.hasGuest() // a pin keeps any other end waiting for the last close
+			if forced {
 				node.NoteRefusal(ctx, errAborted)
 			}
 			r.node.hangUp()
+			if !forced { // A node that has missed the refusal still finds that this server never came back.
+				r.node.awaitSignOff(ctx)
+			}
 		})
 	}
 	go func() { running.Wait(); cancel() }()

@@ -1,8 +1,6 @@
 #!/usr/bin/env bash
 # N2941: a write with O_DIRECT is undone if another process stores to the same page of a mapping meanwhile. So it is on ext4, where msync then fails.
 # Cause: the kernel reads the page during the write, and later writes it back whole. CONTROL=1 stores to another page.
-# Open bug.
-# Shows only sometimes.
 . "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
 . "$LIB/file.bash"

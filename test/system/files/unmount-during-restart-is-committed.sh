@@ -2,7 +2,6 @@
 # N2961: commit refuses a sound disk whose file was closed and unmounted before its server had reconnected to a restarted node.
 # Cause: the server ends with its file (Serve, in internal/diskfile), so the node takes it for a guest that never came back.
 # CONTROL=1 unmounts once the server has come back and hung up.
-# Open bug.
 . "${LIB:?}/preamble.bash"
 name_origins $A; origin A; pub base; node 1
 "$SB" attach base --vm v --file disk.raw >/dev/null && exec 7<>disk.raw && echo first >&7 && sync disk.raw || broken attach

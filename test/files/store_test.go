@@ -1,0 +1,61 @@
+package files
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"testing"
+	"unsafe"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"swarmboot/internal/disk/nbd"
+	"swarmboot/test/must"
+)
+
+// N2941: the kernel read a page during a direct write, a mapping stored to it, and its write-back undid the write.
+func TestAStoreAndADirectWriteToOnePageBothStay(t *testing.T) {
+	const turns, stored = 500, 3000
+	for name, size := range map[string]int{"small": sector, "large": nbd.MaxPipelined} {
+		t.Run(name, func(t *testing.T) {
+			h := newHost(t)
+			h.attach("--file disk")
+			pages, _ := h.mapping(unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+			direct, last := h.open(os.O_RDWR|unix.O_DIRECT), size/page*page+page
+			defer direct.Close()
+			// The write ends inside the page before last, and the store lies behind it in that page.
+			shared, size := pages[last-page:last], size/page*page+sector
+
+			ctx, stop := context.WithCancel(t.Context())
+			var storing errgroup.Group
+			storing.Go(func() error {
+				for n := byte(0); ctx.Err() == nil; n++ {
+					must.Do(copyByKernel(shared[stored:], []byte{n}))
+					if _, _, errno := unix.Syscall(unix.SYS_MSYNC, uintptr(unsafe.Pointer(&shared[0])), page, unix.MS_SYNC); errno != 0 {
+						return errno
+					}
+					got := filled(0, page)
+					if _, err := direct.ReadAt(got, int64(last-page)); err != nil || got[stored] != n {
+						return fmt.Errorf("the disk has %d where %d was stored: %w", got[stored], n, err)
+					}
+				}
+				return nil
+			})
+			lost := 0
+			for turn := range turns {
+				got := filled(0, sector)
+				must.Get(direct.WriteAt(filled(byte(turn), size), 0))
+				must.Get(direct.ReadAt(got, int64(size-sector)))
+				if got[0] != byte(turn) {
+					lost++
+				}
+			}
+			stop()
+			must.Pass(t, storing.Wait())
+			if lost > 0 {
+				t.Errorf("%d of %d direct writes were undone", lost, turns)
+			}
+		})
+	}
+}
