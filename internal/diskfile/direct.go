@@ -1,72 +1,94 @@
 package diskfile
 
 import (
-	"bytes"
-	"slices"
+	"os"
 	"sync"
+
+	"github.com/RoaringBitmap/roaring/v2/roaring64"
 )
 
-// directWrites are the writes with O_DIRECT that the node may have made, and whose pages the kernel has yet to drop.
-// Such a page may have been read before the write. If a mapping then stores to it, its write-back would bring the old bytes back.
-// The zero value is empty.
+// directWrites knows which sectors have been written with O_DIRECT since the kernel last filled their page. The kernel may have read that page
+// during the write. If a mapping has then stored to it, its write-back has old bytes in those sectors, and must leave them out.
+// A drop is not enough, since before Linux 6.16 a write-back outlasts its page. No kernel fills a page that is being written back.
+// See journal/how-a-file-ends.md. The zero value is empty.
 type directWrites struct {
-	mu    sync.Mutex
-	begun uint64
-	all   []directWrite // in the order of number
+	writingBack sync.RWMutex // shared by write-backs, from their look at the sectors to the node's answer
+
+	mu       sync.Mutex
+	underWay map[uint64]span // by the kernel's ID
+	made     roaring64.Bitmap
 }
 
-type directWrite struct {
-	number, id, off uint64
-	data            []byte
+func (s span) sectors() (first, end uint64) {
+	return s.off / sector, (s.off + s.length + sector - 1) / sector
 }
 
-// begin comes before the node gets the write, and borrows the data until keep or end.
-func (d *directWrites) begin(id, off uint64, data []byte) {
+// begin comes before the node gets a write, and can be repeated. If it reports false, awaitWriteBacks must follow.
+func (d *directWrites) begin(id uint64, s span) (ready bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.begun++
-	d.all = append(d.all, directWrite{d.begun, id, off, data})
+	if d.underWay == nil {
+		d.underWay = map[uint64]span{}
+	}
+	d.underWay[id] = s
+	if ready = d.writingBack.TryLock(); ready {
+		d.writingBack.Unlock()
+	}
+	return ready
 }
 
-// keep gives the caller its data back.
-func (d *directWrites) keep(id uint64) {
+// awaitWriteBacks returns once no write-back that knows nothing of the begun writes can overtake them.
+func (d *directWrites) awaitWriteBacks() {
+	d.writingBack.Lock()
+	defer d.writingBack.Unlock()
+}
+
+// end takes any request that has been answered by the node. If the file has pages, those of a direct write must be dropped after this.
+func (d *directWrites) end(id uint64, pagesExist bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for i, w := range d.all {
-		if w.id == id {
-			d.all[i].data = bytes.Clone(w.data)
-		}
+	if s, begun := d.underWay[id]; begun && pagesExist {
+		d.made.AddRange(s.sectors())
+	}
+	delete(d.underWay, id)
+}
+
+// noteFill takes each read or write through the kernel's cache, after which a mapping can store to those pages.
+func (d *directWrites) noteFill(s span) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if page := uint64(os.Getpagesize()); !d.made.IsEmpty() {
+		d.made.RemoveRange(s.off/page*page/sector, (s.off+s.length+page-1)/page*page/sector)
 	}
 }
 
-func (d *directWrites) end(id uint64) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.all = slices.DeleteFunc(d.all, func(w directWrite) bool { return w.id == id })
-}
-
-// writeBack sends mapped pages with the bytes of every direct write that overlaps them. If another begins meanwhile, it sends them again.
-// That write cannot end first, since its drop waits for the write-back.
-func (d *directWrites) writeBack(off uint64, pages []byte, send func() error) error {
-	for seen, first := uint64(0), true; d.patch(off, pages, &seen) || first; first = false {
-		if err := send(); err != nil {
-			return err
+// writeBack writes the parts of some mapped pages that are not stale.
+func (d *directWrites) writeBack(pages []byte, off uint64, write func(part []byte, off uint64) error) error {
+	d.writingBack.RLock()
+	defer d.writingBack.RUnlock()
+	whole := span{off, uint64(len(pages))}
+	_, end := whole.sectors()
+	from := off
+	for _, stale := range append(d.staleSectors(whole), end) {
+		if to := min(stale*sector, off+whole.length); from < to {
+			if err := write(pages[from-off:to-off], from); err != nil {
+				return err
+			}
 		}
+		from = (stale + 1) * sector
 	}
 	return nil
 }
 
-// patch copies in the writes that have begun since seen, and advances that.
-func (d *directWrites) patch(off uint64, pages []byte, seen *uint64) (changed bool) {
+func (d *directWrites) staleSectors(s span) []uint64 {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for _, w := range d.all {
-		from, to := max(off, w.off), min(off+uint64(len(pages)), w.off+uint64(len(w.data)))
-		if w.number > *seen && from < to {
-			copy(pages[from-off:to-off], w.data[from-w.off:])
-			changed = true
-		}
+	var stale, asked roaring64.Bitmap
+	asked.AddRange(s.sectors())
+	for _, write := range d.underWay {
+		stale.AddRange(write.sectors())
 	}
-	*seen = d.begun
-	return changed
+	stale.Or(roaring64.And(&d.made, &asked))
+	stale.And(&asked)
+	return stale.ToArray()
 }

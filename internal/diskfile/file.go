@@ -183,15 +183,14 @@ func (f *file) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, 
 	if isDurable(in) {
 		write = (*nbd.Client).WriteDurablyAt
 	}
-	if writesDirectly(in) {
-		f.direct.begin(in.Unique, in.Offset, p)
+	if writesDirectly(in) && !f.direct.begin(in.Unique, span{in.Offset, uint64(len(p))}) {
+		f.direct.awaitWriteBacks()
 	}
 	return uint32(len(p)), f.node.do(in.Unique, func(c *nbd.Client) error {
-		send := func() error { return write(c, p, int64(in.Offset)) }
 		if writesBack(in) {
-			return f.direct.writeBack(in.Offset, p, send)
+			return f.direct.writeBack(p, in.Offset, func(part []byte, off uint64) error { return write(c, part, int64(off)) })
 		}
-		return send()
+		return write(c, p, int64(in.Offset))
 	})
 }
 

@@ -188,8 +188,10 @@ func (r *relay) pass(request []byte) bool {
 	if header.Opcode != opWrite || !writesBack(write) {
 		r.node.waiting.begin(header, changedBy(header))
 	}
-	if header.Opcode == opRead && !readsDirectly(read) || header.Opcode == opWrite && !writesDirectly(write) {
-		r.pages.exist.Store(true)
+	if header.Opcode == opRead && !readsDirectly(read) {
+		r.noteFill(span{read.Offset, uint64(read.Size)})
+	} else if header.Opcode == opWrite && !writesDirectly(write) && !writesBack(write) {
+		r.noteFill(changedBy(header))
 	}
 	_, held := r.node.waiting.state(header.Unique)
 	switch {
@@ -198,18 +200,22 @@ func (r *relay) pass(request []byte) bool {
 	case header.Opcode == opRead && fits(read.Offset, read.Size, readsDirectly(read)):
 		r.pipeline.QueueRead(header.Unique, read.Offset, read.Size)
 	case header.Opcode == opWrite && fits(write.Offset, write.Size, writesDirectly(write)) && r.handles.wrote(write.Fh) && !writesBack(write):
+		if writesDirectly(write) && !r.direct.begin(header.Unique, changedBy(header)) {
+			return false
+		}
 		r.pipeline.QueueWrite(header.Unique, write.Offset, request[unsafe.Sizeof(*write):][:write.Size], isDurable(write))
 	case header.Opcode == opFsync:
 		r.pipeline.QueueFlush(header.Unique)
 	default:
 		return false
 	}
-	request = bytes.Clone(request)
-	r.passed[header.Unique] = request
-	if header.Opcode == opWrite && writesDirectly(write) {
-		r.direct.begin(header.Unique, write.Offset, request[unsafe.Sizeof(*write):][:write.Size])
-	}
+	r.passed[header.Unique] = bytes.Clone(request)
 	return true
+}
+
+func (r *relay) noteFill(s span) {
+	r.pages.exist.Store(true)
+	r.direct.noteFill(s)
 }
 
 // answer gives the kernel the node's reply. It needs r.mu.
@@ -247,16 +253,13 @@ func changedBy(in *fuse.InHeader) span {
 // finishChange has a write or a zeroing answered, with the file's time and its cached pages up to date. It never waits, and keeps nothing of in.
 func (r *relay) finishChange(in *fuse.InHeader, status fuse.Status, reply func()) {
 	r.attributes.touch()
-	id, changed, write := in.Unique, changedBy(in), (*fuse.WriteIn)(unsafe.Pointer(in))
-	stray := r.node.waiting.end(id)
-	if !stray && in.Opcode == opWrite && writesDirectly(write) && r.pages.exist.Load() {
-		r.direct.keep(id)
-		go func() { r.pages.drop(changed); r.direct.end(id); reply() }()
-		return
-	}
-	r.direct.end(id)
+	changed, write := changedBy(in), (*fuse.WriteIn)(unsafe.Pointer(in))
+	stray := r.node.waiting.end(in.Unique)
+	r.direct.end(in.Unique, !stray && r.pages.exist.Load())
 	switch {
-	case stray: // releaseKilled answers it
+	case stray: // releaseKilled answers it, and has dropped its pages already
+	case in.Opcode == opWrite && writesDirectly(write) && r.pages.exist.Load():
+		go func() { r.pages.drop(changed); reply() }()
 	case status.Ok():
 		reply()
 	case in.Opcode == opWrite && writesBack(write): // The drop would wait for the write-back's end.

@@ -16,27 +16,30 @@ import (
 
 // N2941: the kernel read a page during a direct write, a mapping stored to it, and its write-back undid the write.
 func TestAStoreAndADirectWriteToOnePageBothStay(t *testing.T) {
-	const turns, stored = 500, 3000
-	for name, size := range map[string]int{"small": sector, "large": nbd.MaxPipelined} {
+	const turns, stored = 300, 3000
+	for name, at := range map[string]int{"small": 0, "large": nbd.MaxPipelined} {
 		t.Run(name, func(t *testing.T) {
 			h := newHost(t)
 			h.attach("--file disk")
 			pages, _ := h.mapping(unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-			direct, last := h.open(os.O_RDWR|unix.O_DIRECT), size/page*page+page
+			direct, size := h.open(os.O_RDWR|unix.O_DIRECT), at+sector
 			defer direct.Close()
-			// The write ends inside the page before last, and the store lies behind it in that page.
-			shared, size := pages[last-page:last], size/page*page+sector
+			shared := pages[at:][:page] // the write ends with its first sector
 
 			ctx, stop := context.WithCancel(t.Context())
 			var storing errgroup.Group
 			storing.Go(func() error {
 				for n := byte(0); ctx.Err() == nil; n++ {
 					must.Do(copyByKernel(shared[stored:], []byte{n}))
+					must.Do(unix.SyncFileRange(int(direct.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE)) // unlike msync, it does not wait for a write
+					if n%8 != 0 {
+						continue
+					}
 					if _, _, errno := unix.Syscall(unix.SYS_MSYNC, uintptr(unsafe.Pointer(&shared[0])), page, unix.MS_SYNC); errno != 0 {
 						return errno
 					}
 					got := filled(0, page)
-					if _, err := direct.ReadAt(got, int64(last-page)); err != nil || got[stored] != n {
+					if _, err := direct.ReadAt(got, int64(at)); err != nil || got[stored] != n {
 						return fmt.Errorf("the disk has %d where %d was stored: %w", got[stored], n, err)
 					}
 				}
@@ -46,7 +49,7 @@ func TestAStoreAndADirectWriteToOnePageBothStay(t *testing.T) {
 			for turn := range turns {
 				got := filled(0, sector)
 				must.Get(direct.WriteAt(filled(byte(turn), size), 0))
-				must.Get(direct.ReadAt(got, int64(size-sector)))
+				must.Get(direct.ReadAt(got, int64(at)))
 				if got[0] != byte(turn) {
 					lost++
 				}

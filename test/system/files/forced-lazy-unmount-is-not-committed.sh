@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# N2927, promise 1: commit publishes a disk whose file was taken from its writer with `umount --force --lazy`, although later writes failed.
-# Cause: the kernel drops a file's last release if an unmount overtakes it, so the server sees the same as when the file was closed first.
+# N2927, promise 1: commit published a disk whose file was taken from its writer with `umount --force --lazy`, although later writes failed.
+# Cause: the kernel drops a file's last release if an unmount overtakes it, so the server saw the same as when the file was closed first.
 # CONTROL=1 leaves out --lazy.
 . "${LIB:?}/preamble.bash"
 MEMORY=256MiB

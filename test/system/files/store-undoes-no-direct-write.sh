@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# N2941: a write with O_DIRECT is undone if another process stores to the same page of a mapping meanwhile. So it is on ext4, where msync then fails.
+# N2941: a write with O_DIRECT was undone if another process stored to the same page of a mapping meanwhile.
 # Cause: the kernel reads the page during the write, and later writes it back whole. CONTROL=1 stores to another page.
 . "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# N2961: commit refuses a sound disk whose file was closed and unmounted before its server had reconnected to a restarted node.
-# Cause: the server ends with its file (Serve, in internal/diskfile), so the node takes it for a guest that never came back.
+# N2961: commit refused a sound disk whose file was closed and unmounted before its server had reconnected to a restarted node.
+# Cause: the server ended with its file, so the node took it for a guest that never came back.
 # CONTROL=1 unmounts once the server has come back and hung up.
 . "${LIB:?}/preamble.bash"
 name_origins $A; origin A; pub base; node 1
