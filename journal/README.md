@@ -174,6 +174,7 @@ Entries from before 0.7.0 name scripts in `test/known`. Those are now in `test/s
 | [disk-at-a-path](disk-at-a-path.md) | A lasting socket is a link and a fence. A file is FUSE in a process of its own, connected while the file is open. | Yes. |
 | [stamped-saves](stamped-saves.md) | Each run of a libvirt domain gets a random stamp in its XML, by which its save is matched to the disk. | Yes. |
 | [one-writer-for-a-file](one-writer-for-a-file.md) | A mounted file is its disk's only writer, so the kernel caches it like any other, and no page needs a lease. | Yes. |
+| [how-a-file-ends](how-a-file-ends.md) | An open file is pinned, so an end with a handle open is a forced one. A write-back leaves out what was written directly since its page was filled. | Yes. |
 | [several-disks](several-disks.md) | A VM's disks are slots of one overlay, under one record, so they have one life. | Yes. |
 | [commit](commit.md) | The command, and not the node, publishes a disk, and reads only what changed. | Yes. |
 | [waiting-for-images](waiting-for-images.md) | Jobs wait for an image by one long poll for each host, which is only a hint. | Yes. |
@@ -188,6 +189,7 @@ Entries from before 0.7.0 name scripts in `test/known`. Those are now in `test/s
 | Leases for a file's cached pages | They missed writes on Linux 6.1 and 6.12, and made small reads 14 times slower. | [one-writer-for-a-file](one-writer-for-a-file.md) | 7247799c |
 | A file without asynchronous direct I/O | Queued AIO took two to three times as long. | [one-writer-for-a-file](one-writer-for-a-file.md) | 2a07ec87 |
 | Uncached handles for a file's direct writer | They were twice as fast from threads, but a store to a mapping could undo a write. | [testing/mounts](testing/mounts.md) | efef9856 |
+| Patching a write-back until the direct write's drop | A sixth of the writes were still undone on Linux 6.1 and 6.12. | [how-a-file-ends](how-a-file-ends.md) | 966a44ae |
 | A descriptor of its own for the dropper of pages | A dead file's reader hung all the same on Linux 6.1 and 6.12. | [testing/mounts](testing/mounts.md) | 72867298 |
 | Polling in the relay of a disk's file | It sped up only single small reads, and kept a processor busy. | [disk-at-a-path](disk-at-a-path.md) | 7846da4 |
 | One processor from before the libraries' initialisers | It depends on Go's order of packages, and gained nothing over the simpler way. | [command-start](command-start.md) | c7ac427 |

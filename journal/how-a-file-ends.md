@@ -1,0 +1,55 @@
+# How a file ends, and what its write-back may carry
+
+Two wrong answers of a `--file` had stayed open ([ends](testing/ends.md), [pages](testing/pages.md)), and a test of files then failed once in CI.
+All three come from asking a question later than the moment that it is about.
+
+## N3200: the failure in CI was a bug
+
+`TestARandomMixOfChangesLeavesTheRightBytes` kills the file's server while four threads write. Once, `commit` then refused the disk, since
+"the disk is mounted as the file". The node asked at a connection's first write whether the sender was one of the file's servers, by `getsid`.
+The holder had already reaped the killed server, so its last write counted as a stranger's, and as trouble.
+
+The window is short, and the test had passed in every run before. With the node paused while the server dies, it shows 3 times in 3
+(`TestCommitTakesADiskWhoseKilledServerLeftAWriteBehind`). The node now notes a peer's session when it connects. A client writes only after the
+handshake's reply, so it was alive then.
+
+## N2927: a forced unmount looked like a close
+
+The kernel tells a server of a file's last close only after `close` has returned, and an unmount discards that news if it comes first. So a
+connection that ended with a handle open could mean either "closed and unmounted" or "forced from its guest". The server guessed from the table of mounts and `/sys`.
+
+| Option | Verdict |
+|---|---|
+| Take `FLUSH`, which `close` waits for, as the last word | Not built. A shell's `>&7` flushes too, and a loop device never does |
+| Watch the file with inotify | Not built. Its queue orders closes and the unmount, but has no event for the abort |
+| `FUSE_ABORT_ERROR` | Not built. From reading the kernel, it marks only an abort through `/sys` |
+| Always refuse | Sound disks would be refused whenever the server is slower than `umount` |
+| Hold the file system for the file's whole life | Not built. The server would have to watch the mounts of every namespace |
+| **Hold it only while the file is open** | Chosen |
+
+The server takes a reference with `open_tree` at the first open, and drops it at the last release. No unmount can then overtake the release, and the rule is
+one line: a file that ends with a guest's handle open was forced. Both guesses from `/sys` are deleted. If the reference cannot be had, the rule errs towards a refusal.
+
+Root holds a private copy of the mount, so `umount` behaves as before. Anyone else can hold only the mount itself, so `fusermount3 -u` can find it busy between a `close` and the server's next turn.
+I preferred that clear error, which a repeat cures, to a disk that is marked as incomplete for good.
+
+With that settled, N2961 could be fixed as its finder had proposed: the server of an unmounted file stays until it has signed off with a restarted node. One whose file was forced
+does not, so a node that has missed its report still finds that it never came back.
+
+## N2941: a mapping's write-back undid a direct write
+
+The kernel can read a page while a direct write to it is under way. If a mapping then stores to another byte of that page, the write-back has the old sector.
+
+| Design | Linux 7.3 | 6.1 | 6.12 |
+|---|---|---|---|
+| As it was | 97 and 1,157 of 1,500 undone | Not run | Not run |
+| Patch each write-back with the direct writes whose pages have yet to be dropped (966a44ae) | 0 of 19,000 | 339 and 183 of 2,000 | 323 and 248 of 2,000 |
+| **Leave out the sectors that were written directly since the page was last filled** | 0 of 2,000 | 0 of 2,000 | 0 of 2,000 |
+
+The pairs are for small and large writes. The older kernels ran on three emulated processors, with `sync_file_range` starting the write-backs. I had expected the first design to
+leave only a tiny window there. It left a sixth of the writes: those kernels write back from a copy of the page, so the write-back outlasts the drop. The first version of the test used `msync`, which waits for the
+direct write's lock and would have hidden that.
+
+The second design needs no clock and keeps no data. No kernel fills a page while it is being written back, so a fill is the event after which every write-back of that page is fresh.
+A direct write also waits for the write-backs that began before it. A guest that uses only `O_DIRECT` pays for one entry in a map for each write.
+The sectors are known only to one server, so a write-back that spans a kill of the server can still undo a write that raced with it, as on ext4. That was not seen.
