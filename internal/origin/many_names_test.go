@@ -16,7 +16,7 @@ import (
 )
 
 // manyNames are more than an origin reads in one look at its store.
-const manyNames = 600
+const manyNames = 200
 
 // startWithManyNames starts origins on copies of one store, which has so many names for one image.
 func startWithManyNames(t *testing.T, origins int) *rig {

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// rereadAtOnce is how many records one review reads in their turn. That takes about 3 ms, and covers a small store whole.
-	rereadAtOnce = 256
+	// rereadAtOnce is how many records one review reads in their turn. That takes about 1 ms, and covers a small store whole.
+	rereadAtOnce = 64
 	// stampGrain is how long a folder's time may stay the same although the folder changes, on the coarsest file systems.
 	stampGrain = 2 * time.Second
 	// minKeptChanges is how many changes RecordChanges can always tell apart.
