@@ -17,11 +17,13 @@ const (
 	uploadGrace = 24 * time.Hour
 	// A pack is rewritten once it is more than 1/rewriteShare dead. So gc copies at most 15 bytes for each that it frees.
 	rewriteShare = 16
-	// gapTimeout is the wait for a moment with no Pin. It is short, so that the caller can say what it waits for.
+	// gapTimeout is the first wait for a moment with no Pin. It is short, so that the caller can say what it waits for.
 	gapTimeout = 2 * time.Second
+	// laterGapTimeout is longer, since the marking would have to be repeated.
+	laterGapTimeout = 30 * time.Second
 )
 
-// ErrPublishing means that Collect did nothing, and is worth repeating.
+// ErrPublishing means that Collect has not finished, and is worth repeating.
 var ErrPublishing = errors.New("gc has to wait for the publishes under way")
 
 // Report says what Collect did, or would do.
@@ -43,8 +45,8 @@ type Plan struct {
 	Retire []piece.Name
 	// Unrecord has removed images that stay, by their digests in Keep, so that their records can go if those cannot be read.
 	Unrecord []string
-	// Named lists the catalogue's images whose records are not in the store. It is called once no name is being bound, since a publish
-	// that Collect has waited for may have left such a name. It may be nil.
+	// Named lists the catalogue's images whose records are not in the store. It is called again before each deletion, while no name
+	// is being bound, since a publish may have left such a name. It may be nil.
 	Named func() []Record
 	// Strict also refuses while a live image lacks a sound piece. Its elders may be all that can boot, so no name may go.
 	Strict bool
@@ -53,13 +55,50 @@ type Plan struct {
 // A collection is one run of Collect.
 type collection struct {
 	*Store
-	table  *table
-	fates  []fate // parallels table.entries; set on a piece's first entry
-	leased []bool // the same, for the pieces that a publish relies on
-	whole  bool   // every needed piece is in the table, and none is known to be damaged
-	report Report
-	// unrecorded has the images that lose only their records.
-	unrecorded []string
+	plan  Plan
+	table *table
+	// first is what the records said at the start. A later reading only adds needs.
+	first claims
+
+	// What the sections and the piece table say. It only nominates packs.
+	needed, retired, leased rowSet
+	wholeSections           map[key]bool // of the needed images
+	wholeImages             map[piece.Name]bool
+	whole                   bool // every needed piece is in the table, and none is known to be damaged
+
+	shares  map[uint32]*share // by pack
+	doomed  []*share
+	guard   *guard
+	written []string      // the packs with its copies
+	paused  time.Duration // the publishes, last time
+	swept   bool          // a pack has been deleted
+}
+
+// A share is what a collection makes of one pack.
+type share struct {
+	*pack
+	live      rowFlags // stay, if need be in another pack
+	vital     rowFlags // of those, the ones that an image needs
+	doubled   rowFlags // go, since another copy has been read and stays
+	liveBytes int64    // of the pieces
+	liveRows  int64
+	claimed   int64 // bytes that belong to an image, even a removed one
+	doubted   bool  // it may hold a needed piece that has no sound copy
+
+	spared  bool // under guard.mu: a publish has come to rely on a piece that was to go with it
+	deleted bool
+}
+
+// rowFlags has a bit for each row of a pack. It is quicker than a rowSet for rows that come in no order.
+type rowFlags []uint64
+
+func (f rowFlags) has(row uint32) bool { return int(row/64) < len(f) && f[row/64]>>(row%64)&1 != 0 }
+
+func (f *rowFlags) add(row uint32) {
+	if lack := int(row/64) + 1 - len(*f); lack > 0 {
+		*f = append(*f, make(rowFlags, lack)...)
+	}
+	(*f)[row/64] |= 1 << (row % 64)
 }
 
 type fate uint8
@@ -70,82 +109,81 @@ const (
 	needed
 )
 
-// Collect frees the space of a plan's images, and of uploads that were abandoned a day ago or crowd the disk. It needs a moment with no Pin or Finder,
-// and holds up publishes only from then on. It spares what leases rely on. It deletes nothing while anything that may tell what an image needs
-// cannot be read, and no pack that may hold a piece which an image lacks.
+// Collect frees the space of a plan's images, and of uploads that were abandoned a day ago or crowd the disk. It marks and copies beside
+// publishes, and needs a moment with no Pin or Finder for each deletion. It spares what leases rely on. It deletes nothing while anything
+// that may tell what an image needs cannot be read, and no pack that may hold a piece which an image lacks.
 func (s *Store) Collect(ctx context.Context, plan Plan) (Report, error) {
-	release, err := s.lockToCollect(ctx, plan.DryRun)
-	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
-		return Report{}, ErrPublishing
-	} else if err != nil {
+	release, err := s.lock(ctx, &s.sweeping, exclusive)
+	if err != nil {
 		return Report{}, err
 	}
 	defer release()
 	if !plan.DryRun {
-		defer s.pauseLeases()()
+		release, err := s.awaitGap(ctx, gapTimeout)
+		if err != nil {
+			return Report{}, err
+		}
+		release()
 	}
-	t, err := s.refresh()
-	if err != nil {
-		return Report{}, err
+	c := &collection{Store: s, plan: plan, whole: true}
+	for _, step := range []func(context.Context) error{c.mark, c.chooseCopies, c.doubtPacks, c.choosePacks} {
+		if err := step(ctx); err != nil {
+			return Report{}, err
+		}
 	}
-	c := &collection{Store: s, table: t, fates: make([]fate, len(t.entries)), leased: make([]bool, len(t.entries)), whole: true}
-	if err := c.markLeased(ctx); err != nil { // first, since a publish ends its lease only after its image has a name
-		return Report{}, err
+	if !plan.DryRun {
+		err = c.sweep(ctx)
 	}
-	if err := c.mark(ctx, plan); err != nil {
-		return Report{}, err
-	}
-	live, err := c.chooseCopies(ctx)
-	if err != nil {
-		return Report{}, err
-	}
-	doubted, err := c.doubtedPacks(ctx, live)
-	if err != nil {
-		return Report{}, err
-	}
-	doomed := c.choosePacks(live, doubted)
-	if plan.DryRun {
-		return c.report, nil
-	}
-	return c.report, c.sweep(ctx, doomed, live)
+	return c.report(), err
 }
 
-// lockToCollect waits up to gapTimeout for the content.
-func (s *Store) lockToCollect(ctx context.Context, dryRun bool) (release func(), err error) {
-	ctx, cancel := context.WithTimeout(ctx, gapTimeout)
+// awaitGap locks the content.
+func (s *Store) awaitGap(ctx context.Context, timeout time.Duration) (release func(), err error) {
+	waiting, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if dryRun {
-		return s.Pin(ctx)
+	release, err = s.lock(waiting, &s.content, exclusive)
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		return nil, ErrPublishing
 	}
-	return s.lock(ctx, &s.content, exclusive)
+	return release, err
 }
 
-// fated yields every copy, with its piece's fate.
-func (c *collection) fated(yield func(entry, fate) bool) {
-	first := 0
-	for i, e := range c.table.entries {
-		if e.key != c.table.entries[first].key {
-			first = i
-		}
-		if !yield(e, c.fates[first]) {
-			return
-		}
+// scanFates shows every piece's copies with its fate, and whether a publish relies on it. Sections may name different copies of one piece.
+func (c *collection) scanFates(ctx context.Context, begin func(), show func(copies entries, f fate, leased bool)) error {
+	marks := make([]struct{ needed, retired, leased rowFlags }, c.table.lastNumber+1)
+	for number := range c.table.packs {
+		m := &marks[number]
+		m.needed, m.retired, m.leased = c.needed.flags(number), c.retired.flags(number), c.leased.flags(number)
 	}
+	return c.table.scan(ctx, begin, func(copies entries) {
+		f, leased := unclaimed, false
+		for _, e := range copies {
+			m := &marks[e.pack]
+			if m.needed.has(e.row) {
+				f = needed
+			} else if m.retired.has(e.row) {
+				f = max(f, retired)
+			}
+			leased = leased || m.leased.has(e.row)
+		}
+		show(copies, f, leased)
+	})
+}
+
+func (s rowSet) flags(pack uint32) rowFlags {
+	if s[pack] == nil {
+		return nil
+	}
+	return s[pack].ToDense()
 }
 
 // uploads finds the packs that may be an unfinished upload's: they are young, and no image has most of their bytes.
 // The unclaimed pieces of any other are what an earlier collection left of a removed image.
 func (c *collection) uploads() map[uint32]bool {
-	claimed := map[uint32]int64{}
-	for e, f := range c.fated {
-		if f != unclaimed {
-			claimed[e.pack] += int64(e.size)
-		}
-	}
 	uploads, bytes := map[uint32]bool{}, int64(0)
-	for number, p := range c.table.packs {
-		if time.Since(packTime(p.name)) < uploadGrace && claimed[number] <= p.size/2 {
-			uploads[number], bytes = true, bytes+p.size-claimed[number]
+	for number, p := range c.shares {
+		if time.Since(packTime(p.name)) < uploadGrace && p.claimed <= p.size/2 {
+			uploads[number], bytes = true, bytes+p.size-p.claimed
 		}
 	}
 	if c.crowdedBy(bytes) {
@@ -163,78 +201,145 @@ func (c *collection) crowdedBy(bytes int64) bool {
 	return err == nil && c.whole && bytes > free
 }
 
-// chooseCopies returns the copies to keep, by pack.
-func (c *collection) chooseCopies(ctx context.Context) (map[uint32]entries, error) {
-	live := map[uint32]entries{}
-	uploads := c.uploads()
-	young := func(e entry) bool { return uploads[e.pack] }
-	keep := func(copies entries) {
-		for _, e := range copies {
-			live[e.pack] = append(live[e.pack], e)
-		}
+// chooseCopies finds the live copies. A second scan is needed only if some packs turn out to be uploads.
+func (c *collection) chooseCopies(ctx context.Context) error {
+	doubles, err := c.divide(ctx, nil)
+	if uploads := c.uploads(); err == nil && len(uploads) > 0 {
+		doubles, err = c.divide(ctx, uploads)
 	}
-	var doubled []entries
-	for i := 0; i < len(c.fates) && ctx.Err() == nil; {
-		first := i
-		for i < len(c.fates) && c.table.entries[i].key == c.table.entries[first].key {
-			i++
-		}
-		copies := c.table.entries[first:i]
-		if f := c.fates[first]; !c.leased[first] && (f == retired || f == unclaimed && !slices.ContainsFunc(copies, young)) {
-			continue
-		}
-		if len(copies) > 1 {
-			// The newest is preferred, so that a pack whose rewriting was cut short is all dead.
-			doubled = append(doubled, slices.SortedFunc(slices.Values(copies), func(a, b entry) int {
-				return strings.Compare(c.table.packs[b.pack].name, c.table.packs[a.pack].name)
-			}))
-		} else {
-			keep(copies)
-		}
-	}
-	good, err := c.inspect(c.table).firstSound(ctx, doubled)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	for i, copies := range doubled {
-		if good[i] >= 0 { // one good copy is enough; if none is, all stay
-			copies = copies[good[i]:][:1]
+	pieces := make([]entries, len(doubles))
+	for i, d := range doubles {
+		// The newest is preferred, so that a pack whose rewriting was cut short is all dead.
+		slices.SortStableFunc(d.copies, func(a, b entry) int { return strings.Compare(c.shares[b.pack].name, c.shares[a.pack].name) })
+		pieces[i] = d.copies
+	}
+	good, err := c.inspect(c.table).firstSound(ctx, pieces)
+	if err != nil {
+		return err
+	}
+	for i, d := range doubles {
+		for j, e := range d.copies {
+			if good[i] < 0 || good[i] == j { // one good copy is enough; if none is, all stay
+				c.shares[e.pack].keep(e, d.fate)
+			} else {
+				c.shares[e.pack].doubled.add(e.row)
+			}
 		}
-		keep(copies)
 	}
-	return live, ctx.Err()
+	return nil
 }
 
-// choosePacks returns the packs to delete, those with least to copy first, so that each makes room for the next.
-func (c *collection) choosePacks(live map[uint32]entries, doubted map[uint32]bool) []*pack {
-	var dead, partly []*pack
-	toCopy := map[*pack]int64{}
-	for _, number := range slices.Sorted(maps.Keys(c.table.packs)) {
-		p, liveBytes := c.table.packs[number], int64(footerBytes)
-		for _, at := range live[number] {
-			liveBytes += int64(at.size) + int64(rowBytes)
+// A double is a live piece with several copies.
+type double struct {
+	copies entries
+	fate   fate
+}
+
+// divide makes the shares, but for the doubles.
+func (c *collection) divide(ctx context.Context, uploads map[uint32]bool) (doubles []double, _ error) {
+	shares := make([]*share, c.table.lastNumber+1)
+	err := c.scanFates(ctx, func() {
+		c.shares, doubles = map[uint32]*share{}, nil
+		for number, p := range c.table.packs {
+			shares[number] = &share{pack: p}
+			c.shares[number] = shares[number]
+		}
+	}, func(copies entries, f fate, leased bool) {
+		young := false
+		for _, e := range copies {
+			if f != unclaimed {
+				shares[e.pack].claimed += int64(e.size)
+			} else {
+				young = young || uploads[e.pack]
+			}
 		}
 		switch {
-		case doubted[number] || !ownPack().MatchString(p.name):
-			liveBytes = p.size
-		case len(live[number]) == 0:
-			dead, liveBytes = append(dead, p), 0
-		case p.size-liveBytes > p.size/rewriteShare:
-			partly, toCopy[p] = append(partly, p), liveBytes
+		case f != needed && !leased && !young:
+		case len(copies) > 1:
+			doubles = append(doubles, double{slices.Clone(copies), f})
 		default:
-			liveBytes = p.size
+			shares[copies[0].pack].keep(copies[0], f)
 		}
-		c.report.Kept += liveBytes
-		c.report.Freed += p.size - liveBytes
+	})
+	return doubles, err
+}
+
+func (p *share) keep(e entry, f fate) {
+	p.live.add(e.row)
+	p.liveBytes, p.liveRows = p.liveBytes+int64(e.size), p.liveRows+1
+	if f == needed {
+		p.vital.add(e.row)
 	}
+}
+
+// doubtPacks finds those that may hold a needed piece which has no sound copy: damaged, under a damaged row, or under none.
+func (c *collection) doubtPacks(ctx context.Context) error {
+	if c.whole {
+		return nil
+	}
+	var unsure entries
+	err := c.scanFates(ctx, func() { unsure = nil }, func(copies entries, f fate, _ bool) {
+		for _, e := range copies {
+			if f == unclaimed || !c.seemsSound(e) && c.shares[e.pack].live.has(e.row) {
+				unsure = append(unsure, e)
+			}
+		}
+	})
+	if err != nil {
+		return err
+	}
+	sound, err := c.inspect(c.table).check(ctx, unsure)
+	for _, p := range c.shares {
+		p.doubted = p.hasGaps
+	}
+	for i, is := range sound {
+		p := c.shares[unsure[i].pack]
+		p.doubted = p.doubted || !is
+	}
+	return err
+}
+
+// rewrittenBytes is the room that the live copies would take in a new pack.
+func (p *share) rewrittenBytes() int64 {
+	if p.liveRows == 0 {
+		return 0
+	}
+	return int64(footerBytes) + p.liveBytes + p.liveRows*int64(rowBytes)
+}
+
+// choosePacks finds the packs to delete, those with least to copy first, so that each makes room for the next.
+func (c *collection) choosePacks(ctx context.Context) error {
 	for name, err := range c.table.unreadable {
 		// A file that is no pack any more stays until nothing can be salvaged from it.
 		if info, statErr := c.fs.Stat(c.path(packsDir, name)); statErr == nil && c.whole && ownPack().MatchString(name) && errors.Is(err, ErrDamaged) {
-			dead = append(dead, &pack{path: c.path(packsDir, name)})
-			c.report.Freed += info.Size()
+			c.doomed = append(c.doomed, &share{pack: &pack{name: name, path: c.path(packsDir, name), layout: layout{size: info.Size()}}})
 		}
 	}
-	c.report.Deleted, c.report.Rewritten = len(dead)+len(partly), len(partly)
-	slices.SortStableFunc(partly, func(a, b *pack) int { return cmp.Compare(toCopy[a], toCopy[b]) })
-	return append(dead, partly...)
+	for _, number := range slices.Sorted(maps.Keys(c.shares)) {
+		if p := c.shares[number]; !p.doubted && ownPack().MatchString(p.name) && p.size-p.rewrittenBytes() > p.size/rewriteShare {
+			c.doomed = append(c.doomed, p)
+		}
+	}
+	slices.SortStableFunc(c.doomed, func(a, b *share) int { return cmp.Compare(a.rewrittenBytes(), b.rewrittenBytes()) })
+	return c.postGuard(ctx)
+}
+
+func (c *collection) report() Report {
+	r := Report{Images: c.first.freed, Spared: c.first.spared, Kept: c.table.bytes}
+	for _, p := range c.doomed {
+		if p.spared {
+			continue
+		}
+		r.Deleted, r.Freed = r.Deleted+1, r.Freed+p.size-p.rewrittenBytes()
+		if p.liveRows > 0 {
+			r.Rewritten++
+		}
+		if p.number != 0 {
+			r.Kept -= p.size - p.rewrittenBytes()
+		}
+	}
+	return r
 }

@@ -25,12 +25,8 @@ func (s *Store) ReadDirect(name piece.Name, buf []byte) ([]byte, bool) {
 // withUncached calls use with a piece's first copy that is not known to be bad, if the page cache lacks that. It returns what use does.
 func (s *Store) withUncached(name piece.Name, use func(*vfs.Direct, location) bool) bool {
 	t := s.table.Load()
-	for _, e := range t.entries.find(keyOf(name)) {
-		if _, bad := s.bad.Load(e.location); !bad {
-			return t.packs[e.pack].withUncached(e.location, use)
-		}
-	}
-	return false
+	e, found := t.tryFind(keyOf(name))
+	return found && t.packs[e.pack].withUncached(e.location, use)
 }
 
 func (p *pack) withUncached(at location, use func(*vfs.Direct, location) bool) bool {

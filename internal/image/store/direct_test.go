@@ -19,7 +19,7 @@ func TestOnlyASoundPieceThatThePageCacheLacksIsReadDirectly(t *testing.T) {
 		t.Error("a piece that was just read counts as uncached")
 	}
 	table := s.table.Load()
-	at := table.entries.find(keyOf(name))[0].location
+	at := must.Get(table.find(keyOf(name)))[0].location
 	must.Pass(t, table.packs[at.pack].file.Evict())
 	if !s.Uncached(name) {
 		t.Skip("the temporary folder cannot be read directly")

@@ -54,7 +54,7 @@ func TestCollectKeepsAPackWhoseNeededPieceReadsWrong(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 	wantRefusal(t, s, Plan{Free: []string{"a"}, Strict: true})
-	at := s.recent().entries.find(keyOf(piece.Sum(b.pieces[0])))[0]
+	at := must.Get(s.recent().find(keyOf(piece.Sum(b.pieces[0]))))[0]
 	file := must.Get(s.fs.OpenFile(s.recent().packs[at.pack].path, os.O_WRONLY, 0))
 	must.Get(file.WriteAt(b.pieces[0], int64(at.offset))) // the fault was a passing one
 	must.Pass(t, file.Close())

@@ -14,12 +14,10 @@ import (
 type pack struct {
 	number     uint32
 	name, path string
-	size       int64
-	modified   time.Time // under Store.refreshing: the file's, just before its table was read
-	hasGaps    bool      // its rows do not cover all of its bytes
-	sum        uint64    // of its entries
-	rows       int
-	firstRow   uint32 // its offset
+	layout
+	modified time.Time     // under Store.refreshing: the file's, just before its table was last read
+	stamp    atomic.Uint64 // see stampOf
+	rowsAt   sync.Map      // for some damaged locations, the numbers of their rows
 
 	mu      sync.RWMutex // read-locked while file is in use; TryRead does not wait for it
 	file    vfs.File     // nil while closed

@@ -3,59 +3,26 @@ package store
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
-	"sync"
 
 	"swarmboot/internal/image/piece"
-	"swarmboot/internal/platform/vfs"
 )
 
-// Finder finds stored pieces by their plain bytes. Until it is closed, no process collects the store.
+// Finder finds stored pieces by their plain bytes. Until it is closed, no process deletes a pack.
 type Finder struct {
 	store      *Store
 	table      *table
 	inspection *inspection
-	proof      *Proof         // knows which pieces have been read
-	byHint     func() entries // where the rows are
+	proof      *Proof // knows which pieces have been read
 	release    func()
 }
 
-// A hintIndex says where the rows with each hint are. It is kept between publishes, so that each reads only the new packs' rows.
-type hintIndex struct {
-	mu      sync.Mutex
-	packs   map[uint32]bool
-	entries entries
-}
-
-// update returns the entries of a table's packs.
-func (h *hintIndex) update(disk vfs.FS, t *table) entries {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	var added entries
-	packs := make(map[uint32]bool, len(t.packs))
-	for number, p := range t.packs {
-		packs[number] = h.packs[number]
-		if !packs[number] {
-			rows, _, err := readPackTable(disk, p.path) // what is not found is only compressed again
-			packs[number] = err == nil
-			for _, row := range rows {
-				added = append(added, entry{row.hint, location{number, row.place.offset, row.place.size}, row.number})
-			}
-		}
-	}
-	if !maps.Equal(packs, h.packs) {
-		h.packs, h.entries = packs, (&table{packs: t.packs, entries: h.entries}).merge(added)
-	}
-	return h.entries
-}
-
-// Pin waits for any collection to end, and keeps the next away until release.
+// Pin waits for any deletion by gc to end, and keeps the next away until release.
 func (s *Store) Pin(ctx context.Context) (release func(), err error) {
 	return s.lock(ctx, &s.content, shared)
 }
 
-// NewFinder waits for any collection to end, and deletes what killed writers left behind.
+// NewFinder waits for any deletion to end, and deletes what killed writers left behind.
 func (s *Store) NewFinder(ctx context.Context) (*Finder, error) {
 	release, err := s.Pin(ctx)
 	if err != nil {
@@ -74,9 +41,13 @@ func (s *Store) NewFinder(ctx context.Context) (*Finder, error) {
 	return f, nil
 }
 
-// finderOf leaves the sorting to the first Find, so that a publisher's origins do it at the same time.
 func (s *Store) finderOf(t *table) *Finder {
-	return &Finder{store: s, table: t, inspection: s.inspect(t), proof: s.proofOf(t), byHint: sync.OnceValue(func() entries { return s.hints.update(s.fs, t) })}
+	return &Finder{store: s, table: t, inspection: s.inspect(t), proof: s.proofOf(t)}
+}
+
+// hinted shows the entries of the rows that have each content's hint.
+func (f *Finder) hinted(contents []Content, show func(i int, rows entries)) error {
+	return f.table.search(byHint, len(contents), func(i int) key { return contents[i].Hint }, show)
 }
 
 // Close lets collection go on.
@@ -90,11 +61,11 @@ type Found struct {
 
 // A nominee is a row whose hint matches.
 type nominee struct {
-	asked  int      // which content
-	place  location // of the row
-	number uint32   // of the row
-	row    packRow  // zero if it is unreadable
-	sum    key      // zero if the piece is to be read
+	asked int      // which content
+	entry entry    // its key is the hint
+	place location // of the row
+	row   packRow  // zero if it is unreadable
+	sum   key      // zero if the piece is to be read
 }
 
 // Find reads from the device the pieces that may have each content, until one does.
@@ -106,13 +77,15 @@ func (f *Finder) find(contents []Content, byAttestation bool) []Found {
 	buf := piece.NewBuffer(piece.BufferSize)
 	defer piece.Recycle(buf)
 	finds, untried := make([]Found, len(contents)), make([]entries, len(contents))
-	for i, rows := range f.byHint().findEach(len(contents), func(i int) key { return contents[i].Hint }) {
-		untried[i] = rows
-	}
+	all := make(entries, 0, len(contents))
+	_ = f.hinted(contents, func(i int, rows entries) { // what is not found is only compressed again
+		all = append(all, rows...)
+		untried[i] = all[len(all)-len(rows):]
+	})
 	for round := make([]nominee, 0, len(contents)); ; round = round[:0] {
 		for i, rows := range untried {
 			if len(rows) > 0 && !finds[i].Held {
-				round, untried[i] = append(round, nominee{asked: i, place: rows[0].location, number: rows[0].row}), rows[1:]
+				round, untried[i] = append(round, nominee{asked: i, entry: rows[0], place: f.table.packs[rows[0].pack].rowAt(rows[0].row)}), rows[1:]
 			}
 		}
 		if len(round) == 0 {
@@ -168,11 +141,10 @@ func (f *Finder) readSums(nominees []nominee, buf []byte) {
 func (f *Finder) check(round []nominee, contents []Content, finds []Found) {
 	var listed []*nominee
 	var copies entries
-	for i, known := range f.table.entries.findEach(len(round), func(i int) key { return keyOf(round[i].row.name) }) {
+	for i := range round {
 		n := &round[i]
-		if e := (entry{keyOf(n.row.name), location{n.place.pack, n.row.offset, n.row.size}, n.number}); slices.Contains(known, e) {
-			attested := n.sum != key{} && n.row.attestation == attestationOf(n.row.name, sumOf(e.key, n.sum), contents[n.asked]) &&
-				f.store.anySound(entries{e})
+		if e := (entry{keyOf(n.row.name), location{n.place.pack, n.row.offset, n.row.size}, n.entry.row}); e.location == n.entry.location {
+			attested := n.sum != key{} && n.row.attestation == attestationOf(n.row.name, sumOf(e.key, n.sum), contents[n.asked]) && f.store.seemsSound(e)
 			finds[n.asked] = Found{piece.Ref{Name: n.row.name, Size: n.row.size}, attested}
 			if !attested {
 				listed, copies = append(listed, n), append(copies, e)

@@ -91,7 +91,7 @@ func (m testImage) mustBeWhole(t testing.TB, s *Store) {
 func flip(t *testing.T, s *Store, stored []byte) {
 	t.Helper()
 	table := s.recent()
-	at := table.entries.find(keyOf(piece.Sum(stored)))[0]
+	at := must.Get(table.find(keyOf(piece.Sum(stored))))[0]
 	file, err := s.fs.OpenFile(table.packs[at.pack].path, os.O_WRONLY, 0)
 	must.Pass(t, err)
 	_, err = file.WriteAt([]byte{^stored[5]}, int64(at.offset)+5)

@@ -42,8 +42,9 @@ func (s *Store) inspect(t *table) *inspection {
 // lacks says which pieces have no sound copy.
 func (in *inspection) lacks(ctx context.Context, keys []key) ([]bool, error) {
 	pieces := make([]entries, len(keys))
-	for i, copies := range in.table.entries.findEach(len(keys), func(i int) key { return keys[i] }) {
-		pieces[i] = copies
+	err := in.table.lookUp(len(keys), func(i int) key { return keys[i] }, func(i int, copies entries) { pieces[i] = slices.Clone(copies) })
+	if err != nil {
+		return nil, err
 	}
 	first, err := in.firstSound(ctx, pieces)
 	lacks := make([]bool, len(first))
@@ -242,19 +243,17 @@ func (s *Store) Lacks(ctx context.Context, refs []piece.Ref) ([]bool, error) {
 }
 
 // anyMoved reports whether a table has one of some pieces in a pack that gc has deleted since.
-func (s *Store) anyMoved(t *table, refs []piece.Ref) bool {
+func (s *Store) anyMoved(t *table, refs []piece.Ref) (moved bool) {
 	looked := map[uint32]bool{}
-	for _, ref := range refs {
-		for _, e := range t.entries.find(keyOf(ref.Name)) {
-			if looked[e.pack] {
-				continue
-			} else if _, err := s.fs.Stat(t.packs[e.pack].path); errors.Is(err, fs.ErrNotExist) {
-				return true
+	_ = t.lookUp(len(refs), func(i int) key { return keyOf(refs[i].Name) }, func(_ int, copies entries) { // it has just succeeded
+		for _, e := range copies {
+			if !looked[e.pack] && !moved {
+				_, err := s.fs.Stat(t.packs[e.pack].path)
+				looked[e.pack], moved = true, errors.Is(err, fs.ErrNotExist)
 			}
-			looked[e.pack] = true
 		}
-	}
-	return false
+	})
+	return moved
 }
 
 func keysOf(refs []piece.Ref) []key {

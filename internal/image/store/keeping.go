@@ -35,7 +35,7 @@ type KeepingFinder struct {
 	cleanups []func() // for Close
 }
 
-// NewKeepingFinder waits for any collection to end, and deletes what killed writers left behind.
+// NewKeepingFinder waits for any deletion to end, and deletes what killed writers left behind.
 func (s *Store) NewKeepingFinder(ctx context.Context) (*KeepingFinder, error) {
 	finder, err := s.NewFinder(ctx)
 	if err != nil {
@@ -75,12 +75,14 @@ func (f *KeepingFinder) Find(contents ...Content) []Found {
 // If they do not, it replaces the finder.
 func (f *KeepingFinder) confirm(finder *Finder, contents []Content) (current bool, _ error) {
 	packs := map[uint32]bool{}
-	for _, rows := range finder.byHint().findEach(len(contents), func(i int) key { return contents[i].Hint }) {
+	err := finder.hinted(contents, func(_ int, rows entries) {
 		for _, row := range rows {
 			packs[row.pack] = true
 		}
-	}
-	if len(packs) == 0 {
+	})
+	if err != nil {
+		return false, err
+	} else if len(packs) == 0 {
 		return true, nil
 	}
 	if f.store.content.isHeld() {

@@ -4,13 +4,12 @@ import (
 	"context"
 	"sync"
 
-	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
 )
 
 // A Lease lets a publish rely on stored pieces while this Store is collected. It is safe for concurrent use.
 //
-// A collection spares all that an open lease has been asked about, and a lease answers nothing during one.
+// A collection spares all that an open lease has been asked about, and a lease answers nothing while one deletes.
 // Another process cannot see a lease, so a publisher with a Store of its own needs a KeepingFinder.
 type Lease struct {
 	// Proof began with the lease, and does not read again what Find has read.
@@ -22,18 +21,18 @@ type Lease struct {
 	leave  func()   // ends the Proof's share in others' readings
 
 	mu     sync.Mutex
-	pieces map[key]struct{}
+	pieces [][]key // for each answer; only appended to
 	images []piece.Name
 }
 
-// NewLease waits for any collection to end, and deletes what killed writers left behind.
+// NewLease waits for any deletion to end, and deletes what killed writers left behind.
 func (s *Store) NewLease(ctx context.Context) (*Lease, error) {
 	finder, err := s.NewFinder(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer finder.Close()
-	l := &Lease{Proof: finder.proof, store: s, finder: finder, pieces: map[key]struct{}{}, unread: newBacklog(), leave: s.rereader.enrol(finder.proof)}
+	l := &Lease{Proof: finder.proof, store: s, finder: finder, unread: newBacklog(), leave: s.rereader.enrol(finder.proof)}
 	s.leases.Store(l, nil)
 	return l, nil
 }
@@ -55,30 +54,32 @@ func (l *Lease) find(contents []Content, byAttestation bool) []Found {
 	l.store.collecting.RLock()
 	defer l.store.collecting.RUnlock()
 	finds := l.finder.find(contents, byAttestation)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	var unread []key
+	held := make([]key, 0, len(finds))
 	for _, found := range finds {
 		if found.Held {
-			l.pieces[keyOf(found.Ref.Name)] = struct{}{}
-		}
-		if found.Held && byAttestation {
-			unread = append(unread, keyOf(found.Ref.Name))
+			held = append(held, keyOf(found.Ref.Name))
 		}
 	}
-	l.unread.add(unread)
+	l.relyOn(held)
+	if byAttestation {
+		l.unread.add(held)
+	}
 	return finds
+}
+
+func (l *Lease) relyOn(pieces []key) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(pieces) > 0 {
+		l.pieces = append(l.pieces, pieces)
+	}
 }
 
 // Lacks is a Store's. The pieces stay, also those that are added later.
 func (l *Lease) Lacks(ctx context.Context, refs []piece.Ref) ([]bool, error) {
 	l.store.collecting.RLock()
 	defer l.store.collecting.RUnlock()
-	l.mu.Lock()
-	for _, ref := range refs {
-		l.pieces[keyOf(ref.Name)] = struct{}{}
-	}
-	l.mu.Unlock()
+	l.relyOn(keysOf(refs))
 	return l.store.Lacks(ctx, refs)
 }
 
@@ -106,27 +107,22 @@ func (s *Store) pauseLeases() (resume func()) {
 	}
 }
 
-// markLeased notes the pieces that publishes rely on.
-func (c *collection) markLeased(ctx context.Context) error {
-	mark := func(k key) {
-		if i, present := c.table.entries.index(k); present {
-			c.leased[i] = true
-		}
-	}
-	markImage := func(digest piece.Name) { // one whose index is damaged cannot be bound
-		_ = c.walk(ctx, digest, index.AnySize, func(ref piece.Ref, _ bool) { mark(keyOf(ref.Name)) })
-	}
-	for open := range c.leases.Range {
+// A reliance is what the publishes under way count on.
+type reliance struct {
+	pieces [][]key
+	images []piece.Name
+}
+
+// reliances leaves out as many of each lease's answers as seen says, and counts the rest there.
+func (s *Store) reliances(seen map[*Lease]int) (all reliance, _ error) {
+	for open := range s.leases.Range {
 		l := open.(*Lease)
 		l.mu.Lock()
-		for k := range l.pieces {
-			mark(k)
-		}
-		images := l.images
+		all.pieces, all.images, seen[l] = append(all.pieces, l.pieces[seen[l]:]...), append(all.images, l.images...), len(l.pieces)
 		l.mu.Unlock()
-		for _, digest := range images {
-			markImage(digest)
-		}
 	}
-	return c.readKeepFiles(mark, markImage)
+	var kept []key
+	err := s.readKeepFiles(func(k key) { kept = append(kept, k) }, func(digest piece.Name) { all.images = append(all.images, digest) })
+	all.pieces = append(all.pieces, kept)
+	return all, err
 }

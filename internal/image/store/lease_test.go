@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -64,30 +65,38 @@ func TestCollectFreesAllButWhatALeaseReliesOn(t *testing.T) {
 	}
 }
 
+// The collection asks for the names after it has read the leases: to mark, to post its guard, and twice before each deletion.
 func TestWhatALeaseIsToldDuringACollectionStays(t *testing.T) {
 	for name, rely := range reliances {
-		t.Run(name, func(t *testing.T) {
-			s, old := open(t, crashfs.New(1), "store"), newImage("old", 0, 40, 1)
-			must.Pass(t, old.publish(s), s.Remove("old"))
-			lease, plan := must.Get(s.NewLease(t.Context())), freeRemoved(s)
-			var asking errgroup.Group
-			answered := make(chan struct{})
-			plan.Named = func() []Record { // the leases have been read, and nothing is deleted yet
-				asking.Go(func() error {
-					defer close(answered)
-					old.pieces = rely(t, lease, old)
+		for moment := range 4 {
+			t.Run(fmt.Sprint(name, moment), func(t *testing.T) {
+				s, old := open(t, crashfs.New(1), "store"), newImage("old", 0, 40, 1)
+				must.Pass(t, old.publish(s), s.Remove("old"))
+				lease, plan := must.Get(s.NewLease(t.Context())), freeRemoved(s)
+				var asking errgroup.Group
+				answered, calls := make(chan struct{}), 0
+				plan.Named = func() []Record {
+					if calls++; calls-1 != moment {
+						return nil
+					}
+					asking.Go(func() error {
+						defer close(answered)
+						old.pieces = rely(t, lease, old)
+						return nil
+					})
+					select {
+					case <-answered:
+					case <-time.After(100 * time.Millisecond):
+					}
 					return nil
-				})
-				select {
-				case <-answered:
-				case <-time.After(100 * time.Millisecond):
 				}
-				return nil
-			}
-			_, err := s.Collect(t.Context(), plan)
-			must.Pass(t, err, asking.Wait())
-			old.mustBeReadable(t, s)
-		})
+				_, err := s.Collect(t.Context(), plan)
+				must.Pass(t, err, asking.Wait())
+				if old.mustBeReadable(t, s); calls <= moment {
+					t.Errorf("the names were asked for only %d times", calls)
+				}
+			})
+		}
 	}
 }
 

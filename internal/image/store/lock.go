@@ -25,6 +25,9 @@ const (
 	exclusive = vfs.Exclusive
 )
 
+// lockPoll is how often a waiter tries again.
+const lockPoll = 10 * time.Millisecond
+
 var errBusy = vfs.ErrLocked
 
 // try takes the lock or returns errBusy.
@@ -59,7 +62,7 @@ func (s *Store) lock(ctx context.Context, l *folderLock, mode vfs.LockMode) (rel
 		if release, err := l.try(mode); !errors.Is(err, errBusy) {
 			return release, err
 		}
-		if !retry.Sleep(ctx, 10*time.Millisecond) {
+		if !retry.Sleep(ctx, lockPoll) {
 			return nil, fmt.Errorf("waiting for a publish or gc in %s: %w", s.dir, ctx.Err())
 		}
 	}

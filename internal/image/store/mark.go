@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -11,9 +12,13 @@ import (
 	"swarmboot/internal/image/piece"
 )
 
-// refusal is the error of a collection that has not begun.
-func refusal(what, advice string, cause error) error {
-	return fmt.Errorf("nothing was deleted, because of %s; %s: %w", what, advice, cause)
+// refusal is the error of a collection that cannot tell what is needed.
+func (c *collection) refusal(what, advice string, cause error) error {
+	outcome := "nothing was deleted"
+	if c.swept {
+		outcome = "gc has stopped"
+	}
+	return fmt.Errorf("%s, because of %s; %s: %w", outcome, what, advice, cause)
 }
 
 // An IncompleteError refuses a collection for an image that has no live record here, and so may only be waiting for its copy.
@@ -26,69 +31,94 @@ func (e IncompleteError) Unwrap() error { return e.error }
 
 const repairFirst = "repair it with `swarmboot verify`, or remove it"
 
-// mark sets the fates.
-func (c *collection) mark(ctx context.Context, plan Plan) error {
+// claims are what the records and the plan say of the images at one moment.
+type claims struct {
+	needs   []neededImage
+	retired []piece.Name
+	// The names of removed images. The unrecorded lose only their records.
+	freed, spared, unrecorded []string
+}
+
+// A neededImage is an image that stays.
+type neededImage struct {
+	name   string // empty for one that is only in use
+	digest piece.Name
+	bound  bool // it has a live record here, and so all of its pages
+}
+
+func (c *collection) refuseFor(n neededImage, cause error) error {
+	switch {
+	case n.bound:
+		return c.refusal("image "+n.name, repairFirst, cause)
+	case n.name != "":
+		return IncompleteError{c.refusal("image "+n.name, repairFirst, cause), n.digest}
+	}
+	return IncompleteError{c.refusal(fmt.Sprintf("image %s, which is in use", n.digest), "repair it with `swarmboot verify`", cause), n.digest}
+}
+
+// readClaims fails on a record that cannot be read, unless it is known to be of no use.
+func (c *collection) readClaims() (all claims, _ error) {
 	images, err := c.readRecords()
 	if err == nil {
-		err = c.checkReadable(images, plan)
+		err = c.checkRecords(images, &all)
 	}
 	if err != nil {
-		return err
+		return all, err
 	}
-	keep := slices.Clone(plan.Keep)
+	keep, isFree, isKept := slices.Clone(c.plan.Keep), setOf(c.plan.Free), setOf(c.plan.Keep)
 	for i, r := range slices.Concat(images.removed, images.live) {
-		switch free := slices.Contains(plan.Free, r.Name); {
-		case i >= len(images.removed) && (!free || !plan.DryRun):
-			if err := c.markLive(ctx, r, plan.Strict); err != nil {
-				return refusal("image "+r.Name, repairFirst, err)
-			}
-		case !free || slices.Contains(plan.Keep, r.Digest):
-			c.report.Spared = append(c.report.Spared, r.Name)
-			keep = append(keep, r.Digest)
+		switch free := isFree[r.Name]; {
+		case i >= len(images.removed) && (!free || !c.plan.DryRun):
+			all.needs = append(all.needs, neededImage{r.Name, r.Digest, true})
+		case !free || isKept[r.Digest]:
+			all.spared, keep = append(all.spared, r.Name), append(keep, r.Digest)
 		default:
-			c.report.Images = append(c.report.Images, r.Name)
-			_ = c.markImage(ctx, r.Digest, retired, false) // what damage hides goes after uploadGrace
+			all.freed, all.retired = append(all.freed, r.Name), append(all.retired, r.Digest)
 		}
 	}
-	for _, digest := range plan.Retire {
-		_ = c.markImage(ctx, digest, retired, false) // likewise
-	}
-	var named []Record
-	if plan.Named != nil {
-		named = plan.Named()
-	}
-	for _, r := range named {
-		if err := c.markImage(ctx, r.Digest, needed, false); err != nil {
-			return IncompleteError{refusal("image "+r.Name, repairFirst, err), r.Digest}
+	all.retired = append(all.retired, c.plan.Retire...)
+	if c.plan.Named != nil {
+		for _, r := range c.plan.Named() {
+			all.needs = append(all.needs, neededImage{name: r.Name, digest: r.Digest})
 		}
 	}
 	for _, digest := range keep {
-		if err := c.markImage(ctx, digest, needed, false); err != nil {
-			return IncompleteError{refusal(fmt.Sprintf("image %s, which is in use", digest), "repair it with `swarmboot verify`", err), digest}
-		}
+		all.needs = append(all.needs, neededImage{digest: digest})
 	}
-	return ctx.Err()
+	return all, nil
 }
 
-// checkReadable fails on a record or a pack that cannot be read, unless it is known to be of no use.
-func (c *collection) checkReadable(images recordFiles, plan Plan) error {
-	for name, err := range images.unreadable {
-		return refusal("image "+name, repairFirst, err)
+func setOf[T comparable](list []T) map[T]bool {
+	set := make(map[T]bool, len(list))
+	for _, member := range list {
+		set[member] = true
 	}
-	for name, err := range c.table.unreadable {
+	return set
+}
+
+// checkPacks fails on a pack that cannot be read, unless it is known to be no pack any more.
+func (c *collection) checkPacks(t *table) error {
+	for name, err := range t.unreadable {
 		if ownPack().MatchString(name) && !errors.Is(err, ErrDamaged) {
-			return refusal("a pack that cannot be read", "make it readable, or move it away and run `swarmboot verify`", err)
+			return c.refusal("a pack that cannot be read", "make it readable, or move it away and run `swarmboot verify`", err)
 		}
+	}
+	return nil
+}
+
+func (c *collection) checkRecords(images recordFiles, all *claims) error {
+	for name, err := range images.unreadable {
+		return c.refusal("image "+name, repairFirst, err)
 	}
 	removed, err := c.UnreadableRemoved()
 	for name, err := range removed {
 		switch {
-		case slices.Contains(plan.Free, name):
-			c.report.Images = append(c.report.Images, name)
-		case slices.Contains(plan.Unrecord, name):
-			c.unrecorded = append(c.unrecorded, name)
+		case slices.Contains(c.plan.Free, name):
+			all.freed = append(all.freed, name)
+		case slices.Contains(c.plan.Unrecord, name):
+			all.unrecorded = append(all.unrecorded, name)
 		default:
-			return refusal("the removed image "+name+", on which a VM may stand", "start or forget the hosts that are down, or restore its record", err)
+			return c.refusal("the removed image "+name+", on which a VM may stand", "start or forget the hosts that are down, or restore its record", err)
 		}
 	}
 	return err
@@ -109,56 +139,71 @@ func (s *Store) UnreadableRemoved() (map[string]error, error) {
 	return unreadable, err
 }
 
-// markLive fails unless an image has its whole index and, if strict, all of its pieces, as far as is known.
-func (c *collection) markLive(ctx context.Context, r Record, strict bool) error {
-	if err := c.markImage(ctx, r.Digest, needed, true); err != nil || c.whole || !strict {
+// mark takes the table, and unites the rows that the images and the publishes use.
+func (c *collection) mark(ctx context.Context) (err error) {
+	c.needed, c.retired, c.leased = rowSet{}, rowSet{}, rowSet{}
+	c.wholeSections, c.wholeImages = map[key]bool{}, map[piece.Name]bool{}
+	// The publishes come first, since one ends its lease only after its image has a name. The table comes last, to have all of their packs.
+	relied, err := c.reliances(map[*Lease]int{})
+	if err != nil {
+		return err
+	} else if c.first, err = c.readClaims(); err != nil {
+		return err
+	} else if c.table, err = c.relist(); err != nil {
+		return err
+	} else if err := c.checkPacks(c.table); err != nil {
 		return err
 	}
-	missing, err := c.Missing(ctx, r)
-	if err == nil && len(missing) > 0 {
-		err = fmt.Errorf("%d pieces are missing or %w", len(missing), ErrDamaged)
+	for _, keys := range relied.pieces {
+		err := c.table.lookUp(len(keys), func(i int) key { return keys[i] }, func(_ int, copies entries) {
+			if len(copies) > 0 {
+				c.leased.add(copies[0].pack, copies[0].row)
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for _, n := range c.first.needs {
+		if err := c.markNeeded(ctx, n); err != nil {
+			return c.refuseFor(n, err)
+		}
+	}
+	for _, digest := range relied.images {
+		_, _ = c.markImage(ctx, digest, nil, c.leased) // one whose index is damaged cannot be bound
+	}
+	marked := maps.Clone(c.wholeSections)
+	for _, digest := range c.first.retired {
+		_, _ = c.markImage(ctx, digest, marked, c.retired) // what damage hides goes after uploadGrace
+	}
+	return ctx.Err()
+}
+
+// markNeeded fails for a strict plan if a live image lacks a piece, as far as is known. The guard judges its pages.
+func (c *collection) markNeeded(ctx context.Context, n neededImage) error {
+	if c.wholeImages[n.digest] {
+		return nil
+	}
+	lacking, err := c.markImage(ctx, n.digest, c.wholeSections, c.needed)
+	if err != nil || len(lacking) == 0 {
+		c.wholeImages[n.digest] = err == nil
+		return err
+	}
+	c.whole = false
+	if n.bound && c.plan.Strict {
+		if lacking, err = c.confirmLacking(ctx, distinct(lacking)); err == nil && len(lacking) > 0 {
+			return fmt.Errorf("%d pieces are missing or %w", len(lacking), ErrDamaged)
+		}
 	}
 	return err
 }
 
-// doubtedPacks finds those that may hold a needed piece which has no sound copy: damaged, under a damaged row, or under none.
-func (c *collection) doubtedPacks(ctx context.Context, live map[uint32]entries) (map[uint32]bool, error) {
-	doubted := map[uint32]bool{}
-	if c.whole {
-		return doubted, nil
-	}
-	for number, p := range c.table.packs {
-		doubted[number] = p.hasGaps
-	}
-	var unsure entries
-	for e, f := range c.fated {
-		if _, bad := c.bad.Load(e.location); f == unclaimed || bad && slices.Contains(live[e.pack], e) {
-			unsure = append(unsure, e)
+// markImage also marks the pieces whose every copy seems damaged, since the fault may pass.
+func (c *collection) markImage(ctx context.Context, digest piece.Name, marked map[key]bool, rows rowSet) ([]piece.Ref, error) {
+	lacking, err := c.visitUses(ctx, c.table, digest, index.AnySize, marked, rows.addAll)
+	return lacking, errors.Join(err, c.table.lookUp(len(lacking), func(i int) key { return keyOf(lacking[i].Name) }, func(_ int, copies entries) {
+		for _, e := range copies {
+			rows.add(e.pack, e.row)
 		}
-	}
-	sound, err := c.inspect(c.table).check(ctx, unsure)
-	for i, is := range sound {
-		doubted[unsure[i].pack] = doubted[unsure[i].pack] || !is
-	}
-	return doubted, err
-}
-
-// markImage fails on a page that is damaged, that may be in an unreadable pack or, if the image is bound, that is absent.
-// One that is being copied lacks some.
-func (c *collection) markImage(ctx context.Context, digest piece.Name, f fate, bound bool) error {
-	var damage error
-	err := c.walk(ctx, digest, index.AnySize, func(ref piece.Ref, readable bool) {
-		k := keyOf(ref.Name)
-		i, present := c.table.entries.index(k)
-		if present {
-			c.fates[i] = max(c.fates[i], f)
-		}
-		if f == needed && !c.anySound(c.table.entries.from(i, k)) {
-			c.whole = false
-		}
-		if !readable && (present || bound || len(c.table.unreadable) > 0) {
-			damage = fmt.Errorf("index page %s is missing or %w", ref.Name, ErrDamaged)
-		}
-	})
-	return errors.Join(err, damage)
+	}))
 }

@@ -14,17 +14,21 @@ import (
 
 const (
 	packPattern     = `^[0-9a-f]{16}-[0-9a-z]+\.pack$`
+	runPattern      = `^[a-z2-7]{16}\` + runSuffix
 	keepPattern     = `^[a-z2-7]{16}\` + keepSuffix + `$`
 	questionPattern = `^[a-z2-7]{16}\` + questionSuffix + `$`
 )
 
 // A store's folder may have other uses, so only a file whose name has the store's own form is ever deleted.
 var (
-	ownPack     = lazy.Regexp(packPattern)
-	ownStaged   = lazy.Regexp(packPattern + `|^[a-z2-7]{16}\.json(\.partial)?$|` + keepPattern + `|` + questionPattern)
-	ownKeep     = lazy.Regexp(keepPattern)
-	ownQuestion = lazy.Regexp(questionPattern)
-	ownReserve  = lazy.Regexp(`^[a-z2-7]{16}$`)
+	ownPack         = lazy.Regexp(packPattern)
+	ownStaged       = lazy.Regexp(packPattern + `|^[a-z2-7]{16}\.json(\.partial)?$|` + keepPattern + `|` + questionPattern)
+	ownKeep         = lazy.Regexp(keepPattern)
+	ownQuestion     = lazy.Regexp(questionPattern)
+	ownRun          = lazy.Regexp(runPattern + `$`)
+	ownRunOrPartial = lazy.Regexp(runPattern + `(\.partial)?$`)
+	ownSection      = lazy.Regexp(`^[0-9a-f]{32}\` + sectionSuffix + `$`)
+	ownReserve      = lazy.Regexp(`^[a-z2-7]{16}$`)
 )
 
 // listOwn is list without the names of other forms.

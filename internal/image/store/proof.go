@@ -15,8 +15,8 @@ type Proof struct {
 	Yield func(ctx context.Context, urgent bool)
 
 	store *Store
-	began uint64          // on the rereader's clock
-	old   map[string]bool // the names of the packs that the store had then
+	began uint64           // on the rereader's clock
+	old   map[string]*pack // the packs that the store had then, by name
 	bytes atomic.Int64
 
 	// The rereader's lock guards the rest.
@@ -43,12 +43,7 @@ func (s *Store) NewProof() (*Proof, error) {
 }
 
 func (s *Store) proofOf(t *table) *Proof {
-	p := &Proof{store: s, began: s.rereader.clock.Add(1), old: make(map[string]bool, len(t.packs)),
-		sound: rowSet{}, heard: map[*rowSet]bool{}, tellers: map[*teller]bool{}}
-	for _, pack := range t.packs {
-		p.old[pack.name] = true
-	}
-	return p
+	return &Proof{store: s, began: s.rereader.clock.Add(1), old: t.named, sound: rowSet{}, heard: map[*rowSet]bool{}, tellers: map[*teller]bool{}}
 }
 
 // Bytes is about how much has been read at its request.
@@ -94,7 +89,13 @@ func (p *Proof) damaged(ctx context.Context, r Record, d demand) ([]piece.Ref, e
 	if err != nil || allSound && len(used.lacking) == 0 && s.losses.Load() == losses {
 		return nil, err
 	}
-	return s.lacking(ctx, r, func(refs []piece.Ref) ([]piece.Ref, error) {
+	return p.newSurvey(ctx, t, d).lacking(ctx, r)
+}
+
+// newSurvey finds the pieces that have no sound copy, and reads those that the Proof has not.
+func (p *Proof) newSurvey(ctx context.Context, t *table, d demand) *survey {
+	s := p.store
+	return s.newSurvey(func(refs []piece.Ref) ([]piece.Ref, error) {
 		doubted := make([]bool, len(refs))
 		err := t.lookUp(len(refs), func(i int) key { return keyOf(refs[i].Name) }, func(i int, copies entries) {
 			doubted[i] = !slices.ContainsFunc(copies, func(e entry) bool { return s.seemsSound(e) && p.covers(t, e, d) })
@@ -125,7 +126,7 @@ func (p *Proof) read(ctx context.Context, t *table, rows rowSet, d demand) (allS
 }
 
 // hasWritten reports whether a pack is so new that a demand spares it. One that was put back from a backup has an old name.
-func (p *Proof) hasWritten(pack *pack, d demand) bool { return !d.newToo && !p.old[pack.name] }
+func (p *Proof) hasWritten(pack *pack, d demand) bool { return !d.newToo && p.old[pack.name] == nil }
 
 // covers reports whether a copy meets a demand.
 func (p *Proof) covers(t *table, e entry, d demand) bool {

@@ -23,19 +23,12 @@ const (
 )
 
 // Size is the bytes that the packs take.
-func (s *Store) Size() (bytes int64) {
-	for _, p := range s.recent().packs {
-		bytes += p.size
-	}
-	return bytes
-}
+func (s *Store) Size() int64 { return s.recent().bytes }
 
 // gcFiles is how much of the reserve is kept for rm and gc.
 func (s *Store) gcFiles() int {
-	bytes := s.Size() / reserveShare
-	for _, p := range s.recent().packs {
-		bytes = max(bytes, p.size) // nearly all of it may have to be copied
-	}
+	t := s.recent()
+	bytes := max(t.bytes/reserveShare, t.largest) // nearly all of a pack may have to be copied
 	return min(reserveFiles, reserveExtra+int(bytes/reserveFile))
 }
 
@@ -56,7 +49,7 @@ func (s *Store) fillers() (solid, hollow []string, err error) {
 	return solid, hollow, err
 }
 
-// Reserve sets room aside, as far as the disk has it. Calls must not overlap.
+// Reserve sets room aside, as far as the disk has it and no collection needs it. Calls must not overlap.
 func (s *Store) Reserve(ctx context.Context) error {
 	solid, hollow, err := s.fillers()
 	lacking := s.gcFiles() + reserveLoose - len(solid)
@@ -66,16 +59,14 @@ func (s *Store) Reserve(ctx context.Context) error {
 	if err != nil || lacking <= 0 || s.full() {
 		return err
 	}
-	release, err := s.lock(ctx, &s.content, shared) // a collection needs the room
-	if err != nil {
+	if err := s.prepare(); err != nil {
 		return err
 	}
-	defer release()
 	s.giveUp(reserveDir, hollow)
 	filler, noise := make([]byte, reserveFile), rand.NewChaCha8([32]byte([]byte(randomName()+randomName())))
 	var syncing errgroup.Group
 	syncing.SetLimit(16)
-	for ; lacking > 0 && err == nil && !s.full(); lacking-- {
+	for ; lacking > 0 && err == nil && ctx.Err() == nil && !s.full() && !s.squeezed.Load(); lacking-- {
 		_, _ = noise.Read(filler) // a file system may compress anything else
 		err = s.writeFiller(s.path(reserveDir, randomName()), filler, &syncing)
 	}

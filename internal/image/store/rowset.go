@@ -57,3 +57,20 @@ func (s rowSet) packs() iter.Seq2[uint32, *roaring.Bitmap] {
 		}
 	}
 }
+
+// shrink suits a set that will not change again.
+func (s rowSet) shrink() {
+	for pack, rows := range s {
+		rows.RunOptimize()
+		s[pack] = rows.Clone() // which has no spare capacity
+	}
+}
+
+// memory is about how many bytes the set takes.
+func (s rowSet) memory() (bytes int) {
+	const perPack = 200
+	for _, rows := range s {
+		bytes += perPack + int(rows.GetSizeInBytes())
+	}
+	return bytes
+}

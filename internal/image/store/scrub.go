@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -77,15 +76,12 @@ func (c *Scrubber) Scrub(ctx context.Context, job Scrubbing) (lost int, err erro
 	if t.packs[p.number] == nil { // it was collected
 		return 0, nil
 	}
-	var own entries
-	for _, e := range t.entries {
-		if e.pack == p.number {
-			own = append(own, e)
-		}
+	own, err := s.entriesAt(t, p, nil)
+	if err != nil {
+		return 0, err
 	}
 	paced := s.inspect(t)
 	paced.before = c.pace
-	slices.SortFunc(own, func(a, b entry) int { return cmp.Compare(a.offset, b.offset) }) // as the rows are
 	sums := make([]key, len(own))
 	sound, err := paced.checkWith(ctx, own, func(i int, stored []byte) bool {
 		if keyOf(piece.Sum(stored)) != own[i].key {

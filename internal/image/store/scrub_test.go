@@ -15,7 +15,7 @@ import (
 // rot damages a piece as a disk does, without touching its file's time.
 func rot(t *testing.T, s *Store, stored []byte) {
 	table := s.recent()
-	path := table.packs[table.entries.find(keyOf(piece.Sum(stored)))[0].pack].path
+	path := table.packs[must.Get(table.find(keyOf(piece.Sum(stored))))[0].pack].path
 	before, err := os.Stat(path)
 	must.Pass(t, err)
 	flip(t, s, stored)

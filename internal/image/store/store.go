@@ -27,6 +27,8 @@ const (
 	reserveDir  = "reserve"
 	checkedDir  = "checked" // check records, named as their packs are
 	sumsDir     = "sums"    // likewise
+	tableDir    = "table"   // the piece table's runs
+	usesDir     = "uses"    // the rows that each section of an index uses
 )
 
 // noteDirs have a file for each pack, whose loss costs only time.
@@ -51,15 +53,22 @@ const (
 )
 
 // Store is safe for concurrent use. Looking a piece up takes no lock, since a table is replaced and never changed.
-// Locks are taken in this order: content, collecting, staging, then refreshing or openFiles.mu, and last a pack's.
+// Locks are taken in this order: sweeping, content, collecting, staging, then refreshing or openFiles.mu, and last a pack's.
 type Store struct {
 	fs        vfs.FS
 	dir       string
 	packBytes int64 // a pack is closed once it holds this much
+	limits    limits
+	keeps     bool // see OpenKept
 
 	table          atomic.Pointer[table]
 	refreshing     longlock.Mutex // held while the next table is read from the disk
 	refreshes      atomic.Uint64  // started
+	uncompared     []uint32       // under refreshing: the packs that replacedPacks has yet to come to
+	confirmations  atomic.Uint64  // see confirm
+	tidying        tidying
+	sections       sectionCache
+	moves          sync.Map // for each movedPack, its moves in the order of its rows
 	files          openFiles
 	trying         atomic.Int32 // calls of TryRead
 	bad            sync.Map     // locations that have failed a read and passed no inspection since, and whether a check record lists each
@@ -67,7 +76,6 @@ type Store struct {
 	loosened       atomic.Int64   // see WithSpareRoom
 	recordingCheck longlock.Mutex // held while a check record is written
 	writers        sync.Map       // set of *Writer
-	hints          hintIndex
 	samples        samples
 	rereader       rereader
 	records        recordCache
@@ -76,19 +84,28 @@ type Store struct {
 	collecting sync.RWMutex // shared: a lease is answering; exclusive: pieces are being deleted
 	squeezed   atomic.Bool  // a collection has given up the reserve, and needs that room
 
-	content folderLock // shared: relies on stored pieces staying; exclusive: deletes them
-	naming  folderLock // see LockNames
-	staging folderLock // shared: has files in incomingDir; exclusive: clears it
+	sweeping folderLock // held by a collection
+	content  folderLock // shared: relies on stored pieces staying; exclusive: deletes them
+	naming   folderLock // see LockNames
+	staging  folderLock // shared: has files in incomingDir; exclusive: clears it
 }
 
-// Open reads the packs' tables. It writes nothing: a folder that does not exist is an empty store.
-func Open(disk vfs.FS, dir string) (*Store, error) {
-	s := &Store{fs: disk, dir: dir, packBytes: fullPack, files: openFiles{limit: maxOpenFiles}}
+// Open reads the saved piece table, and the tables of the packs that it lacks. It writes nothing: a folder that does not exist is an empty store.
+func Open(disk vfs.FS, dir string) (*Store, error) { return openWith(disk, dir, standardLimits, false) }
+
+// OpenKept is Open for the process that has claimed the store. That one saves what is derived, if it can, and must call Tidy.
+func OpenKept(disk vfs.FS, dir string) (*Store, error) {
+	return openWith(disk, dir, standardLimits, true)
+}
+
+func openWith(disk vfs.FS, dir string, limits limits, keeps bool) (*Store, error) {
+	s := &Store{fs: disk, dir: dir, packBytes: fullPack, limits: limits, keeps: keeps, files: openFiles{limit: maxOpenFiles}}
 	if disk == vfs.OS { // no other file system is shared between processes
 		s.fs = inheriting{disk}
 		s.content.path, s.naming.path, s.staging.path = s.path(packsDir), s.path(imagesDir), s.path(incomingDir)
+		s.sweeping.path = s.path(reserveDir)
 	}
-	s.table.Store(&table{})
+	s.table.Store(&table{store: s, packs: map[uint32]*pack{}, named: map[string]*pack{}})
 	if _, err := s.refresh(); err != nil {
 		return nil, err
 	}
@@ -107,6 +124,11 @@ func CheckExists(disk vfs.FS, dir string) error {
 // Close releases the open files.
 func (s *Store) Close() error {
 	s.files.closeAll()
+	for _, r := range s.table.Load().runs {
+		if r.saved != nil {
+			r.saved.file.Close() // read only
+		}
+	}
 	return nil
 }
 
@@ -175,7 +197,7 @@ func (s *Store) Get(_ context.Context, ref piece.Ref, _ piece.Need) ([]byte, err
 }
 
 // Has reports whether the store lists a piece in a place not known to be damaged.
-func (s *Store) Has(name piece.Name) bool { return s.anySound(s.recent().entries.find(keyOf(name))) }
+func (s *Store) Has(name piece.Name) bool { return !s.lacks(s.recent(), []piece.Ref{{Name: name}})[0] }
 
 // Snapshot returns a function that says which pieces the store lacks, as it stands now. For many, it is quicker than Has.
 func (s *Store) Snapshot() (lacks func([]piece.Ref) []bool) {
@@ -183,20 +205,20 @@ func (s *Store) Snapshot() (lacks func([]piece.Ref) []bool) {
 	return func(refs []piece.Ref) []bool { return s.lacks(t, refs) }
 }
 
+// lacks counts a piece that cannot be looked up as lacking.
 func (s *Store) lacks(t *table, refs []piece.Ref) []bool {
-	lacks := make([]bool, len(refs))
-	for i, copies := range t.entries.findEach(len(refs), func(i int) key { return keyOf(refs[i].Name) }) {
-		lacks[i] = !s.anySound(copies)
-	}
+	lacks := slices.Repeat([]bool{true}, len(refs))
+	_ = t.lookUp(len(refs), func(i int) key { return keyOf(refs[i].Name) }, func(i int, copies entries) {
+		lacks[i] = !slices.ContainsFunc(copies, s.seemsSound)
+	})
 	return lacks
 }
 
-func (s *Store) anySound(copies entries) bool { return slices.ContainsFunc(copies, s.seemsSound) }
-
 // readFrom returns the first good copy of a piece, reusing buf if it is large enough.
 func (s *Store) readFrom(t *table, name piece.Name, buf []byte) ([]byte, error) {
-	var damage, trouble error
-	for _, e := range t.entries.find(keyOf(name)) {
+	var damage error
+	copies, trouble := t.find(keyOf(name))
+	for _, e := range copies {
 		switch stored, err := s.readCopy(t, e.location, name, buf); {
 		case err == nil:
 			return stored, nil

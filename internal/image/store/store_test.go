@@ -190,7 +190,7 @@ func TestAPieceThatIsFoundSoundIsHeldAgain(t *testing.T) {
 	s, a := open(t, crashfs.New(1), "store"), newImage("a", 0, 10, 1)
 	must.Pass(t, a.publish(s))
 	name := piece.Sum(a.pieces[0])
-	s.suspect(s.recent().entries.find(keyOf(name))[0].location) // as after a passing read error
+	s.suspect(must.Get(s.recent().find(keyOf(name)))[0].location) // as after a passing read error
 	plain, decodeErr := piece.Decode(nil, a.pieces[0])
 	finder, err := s.NewFinder(t.Context())
 	must.Pass(t, decodeErr, err)

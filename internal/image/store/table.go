@@ -1,163 +1,45 @@
 package store
 
 import (
-	"cmp"
-	"encoding/binary"
 	"errors"
 	"io/fs"
-	"iter"
-	"math/bits"
+	"maps"
 	"slices"
-	"sort"
 	"strings"
 	"syscall"
 	"time"
-
-	"github.com/zeebo/xxh3"
-
-	"swarmboot/internal/image/piece"
 )
 
-// A key is 128 bits of a hash.
-type key [16]byte
-
-func keyOf(name piece.Name) key { return key(name[:]) }
-
-func (k *key) compare(other *key) int {
-	if c := cmp.Compare(binary.BigEndian.Uint64(k[:]), binary.BigEndian.Uint64(other[:])); c != 0 {
-		return c
-	}
-	return cmp.Compare(binary.BigEndian.Uint64(k[8:]), binary.BigEndian.Uint64(other[8:]))
-}
-
-// A location is one copy of a piece.
-type location struct{ pack, offset, size uint32 }
-
-// An entry takes 32 bytes and holds no pointer.
-type entry struct {
-	key key
-	location
-	row uint32 // its place in the pack's table
-}
-
-// entries are sorted by key. A piece stored twice has two.
-type entries []entry
-
-// place is where a key would stand among some that are evenly spread. Keys are hashes, so that is nearly where it does.
-func (k *key) place(among int) int {
-	i, _ := bits.Mul64(binary.BigEndian.Uint64(k[:]), uint64(among))
-	return int(i)
-}
-
-// sorted deals the entries into piles by their places, which leaves little to compare.
-func (es entries) sorted() entries {
-	const perPile = 4
-	piles := len(es)/perPile + 1
-	next := make([]int, piles+1) // where each pile's next entry goes
-	for i := range es {
-		next[es[i].key.place(piles)+1]++
-	}
-	for pile := range piles {
-		next[pile+1] += next[pile]
-	}
-	dealt := make(entries, len(es))
-	for i := range es {
-		pile := es[i].key.place(piles)
-		dealt[next[pile]] = es[i]
-		next[pile]++
-	}
-	first := 0
-	for _, end := range next[:piles] {
-		slices.SortFunc(dealt[first:end], func(a, b entry) int { return a.key.compare(&b.key) })
-		first = end
-	}
-	return dealt
-}
-
-// A few guesses touch a third of the memory that halving does. Each leaves about the square root of the last one's error.
-const guesses, margin = 4, 6
-
-// guess improves on a place for k, in entries that are not empty.
-func (es entries) guess(k *key, at int) int {
-	return min(max(at+k.place(len(es))-es[at].key.place(len(es)), 0), len(es)-1)
-}
-
-// settle returns the first place at which k could stand. A guess that is off by more than the margin only costs the halving.
-func (es entries) settle(k *key, guess int) int {
-	first, end := 0, len(es)
-	if at := guess - margin; at >= 0 && es[at].key.compare(k) < 0 {
-		first = at
-	}
-	if at := guess + margin; at < end && es[at].key.compare(k) >= 0 {
-		end = at
-	}
-	return first + sort.Search(end-first, func(i int) bool { return es[first+i].key.compare(k) >= 0 })
-}
-
-// search returns the first place at which k could stand.
-func (es entries) search(k key) int {
-	at := len(es) / 2
-	for range min(guesses, len(es)) {
-		at = es.guess(&k, at)
-	}
-	return es.settle(&k, at)
-}
-
-// index returns the place of a key's first entry, if it has any.
-func (es entries) index(k key) (i int, present bool) {
-	i = es.search(k)
-	return i, i < len(es) && es[i].key == k
-}
-
-// from returns the entries with a key, which start at first.
-func (es entries) from(first int, k key) entries {
-	end := first
-	for end < len(es) && es[end].key == k {
-		end++
-	}
-	return es[first:end]
-}
-
-func (es entries) find(k key) entries { return es.from(es.search(k), k) }
-
-// findEach is find for count keys. It guesses for many in step, so that their waits for memory overlap.
-func (es entries) findEach(count int, keyAt func(int) key) iter.Seq2[int, entries] {
-	return func(yield func(int, entries) bool) {
-		const together = 64 // their entries fit in the first cache
-		var keys [together]key
-		var at [together]int
-		for first := 0; first < count; first += together {
-			n := min(together, count-first)
-			for i := range n {
-				keys[i], at[i] = keyAt(first+i), len(es)/2
-			}
-			for range min(guesses+1, len(es)) { // the extra one fetches what settle reads
-				for i := range n {
-					at[i] = es.guess(&keys[i], at[i])
-				}
-			}
-			for i := range n {
-				if !yield(first+i, es.from(es.settle(&keys[i], at[i]), keys[i])) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// A table is an immutable view of the packs folder.
+// A table is an immutable view of the packs folder, with the runs that say where each piece is.
 type table struct {
+	store      *Store
 	version    uint64           // differs if packs does
-	packs      map[uint32]*pack // a number is never reused
+	packs      map[uint32]*pack // a number is never reused, and a pack that was found later has a higher one
+	named      map[string]*pack // the same, by file name
 	lastNumber uint32
-	entries    entries
+	runs       []*run           // each pack is in one; they may also list packs that are gone
 	unreadable map[string]error // by file name
+
+	bytes, largest int64 // of the packs
 
 	refresh  uint64    // which refresh made it
 	taken    time.Time // when that began
+	listed   time.Time // when the folder was last listed
 	modified time.Time // the folder's time, just before
-	compared time.Time // when the packs were last compared with their files
+	still    time.Time // when the folder was first seen with that time
+	compared time.Time // when some packs were last compared with their files
 }
+
+const (
+	// comparePeriod is how soon a pack that is put back from a backup is noticed, for every manyPacks.
+	comparePeriod = time.Second
+	// manyPacks take about 2 ms to list or to compare.
+	manyPacks = 1000
+	// A folder's time is too coarse to show a change that follows another within coarsestTime.
+	coarsestTime = 2 * time.Second
+	// listPeriod is how soon a change among manyPacks is noticed that the folder's time has hidden all the same.
+	listPeriod = time.Minute
+)
 
 // recent returns the table, refreshed if the folder seems to have changed. A folder's time
 // is too coarse to show every change, so the table also expires.
@@ -184,41 +66,36 @@ func (s *Store) modified(path string) time.Time {
 }
 
 // refresh returns a table made after the call began. Concurrent callers share one.
-func (s *Store) refresh() (*table, error) {
+func (s *Store) refresh() (*table, error) { return s.nextTable(false) }
+
+// relist is refresh for a caller that will delete packs, and so takes no folder's time on trust.
+func (s *Store) relist() (*table, error) { return s.nextTable(true) }
+
+func (s *Store) nextTable(mustList bool) (*table, error) {
 	before := s.refreshes.Load()
 	s.refreshing.Lock()
 	defer s.refreshing.Unlock()
 	old := s.table.Load()
-	if old.refresh > before {
+	if old.refresh > before && !mustList && !old.hasDamagedRun() {
 		return old, nil
 	}
-	t := &table{version: old.version, packs: map[uint32]*pack{}, lastNumber: old.lastNumber, entries: old.entries,
-		unreadable: map[string]error{}, refresh: s.refreshes.Add(1), taken: time.Now(), modified: s.modified(s.path(packsDir))}
-	names, err := s.list(packsDir)
-	if err != nil {
-		return nil, err
+	t := new(*old)
+	t.refresh, t.taken, t.modified = s.refreshes.Add(1), time.Now(), s.modified(s.path(packsDir))
+	if !t.modified.Equal(old.modified) {
+		t.still = time.Now()
 	}
-	gone := make(map[string]*pack, len(old.packs))
-	for _, p := range old.packs {
-		gone[p.name] = p
-	}
-	compare := time.Since(old.compared) > comparePeriod
-	t.compared = old.compared
-	if compare {
-		t.compared = t.taken
-	}
-	var added []entries
-	for _, name := range names {
-		if p := gone[name]; p != nil && (!compare || !s.replaced(p)) {
-			t.packs[p.number] = p
-			delete(gone, name)
-		} else if strings.HasSuffix(name, packSuffix) {
-			added = append(added, s.addPack(t, name))
+	gone := s.replacedPacks(t)
+	var added []string
+	if mustList || len(gone) > 0 || !t.surelyUnchanged() {
+		names, err := s.list(packsDir)
+		if err != nil {
+			return nil, err
 		}
+		t.listed = t.taken
+		added, gone = t.differences(names, gone)
 	}
-	if len(gone) > 0 || t.lastNumber != old.lastNumber {
-		t.version++
-		t.entries = t.merge(slices.Concat(added...))
+	if len(added) > 0 || len(gone) > 0 || len(t.unreadable) > 0 || t.hasDamagedRun() {
+		gone = s.update(t, added, gone)
 	}
 	s.table.Store(t)
 	for _, p := range gone {
@@ -236,55 +113,132 @@ func (s *Store) refresh() (*table, error) {
 	return t, nil
 }
 
-// comparePeriod is how soon a pack that is put back from a backup is noticed.
-const comparePeriod = time.Second
+// surelyUnchanged reports whether a long listing can be spared: the last one came so late that any change since has a later time.
+func (t *table) surelyUnchanged() bool {
+	return len(t.packs) > manyPacks && len(t.unreadable) == 0 && t.listed.Sub(t.still) > coarsestTime && time.Since(t.listed) < listPeriod
+}
+
+// differences compares the table with the folder's sorted names. A replaced pack is both added and gone.
+func (t *table) differences(names []string, replaced []*pack) (added []string, gone []*pack) {
+	stay := 0
+	for _, name := range names {
+		if p := t.named[name]; p != nil && !slices.Contains(replaced, p) {
+			stay++
+		} else if strings.HasSuffix(name, packSuffix) {
+			added = append(added, name)
+		}
+	}
+	if stay == len(t.packs) {
+		return added, nil
+	}
+	for _, p := range t.packs {
+		if _, listed := slices.BinarySearch(names, p.name); !listed || slices.Contains(replaced, p) {
+			gone = append(gone, p)
+		}
+	}
+	return added, gone
+}
+
+// replacedPacks compares the next manyPacks with their files, if it is time to. The caller holds refreshing.
+func (s *Store) replacedPacks(t *table) (replaced []*pack) {
+	if time.Since(t.compared) <= comparePeriod {
+		return nil
+	}
+	t.compared = t.taken
+	if len(s.uncompared) == 0 || len(t.packs) <= manyPacks {
+		s.uncompared = slices.Collect(maps.Keys(t.packs))
+	}
+	turn := s.uncompared[:min(manyPacks, len(s.uncompared))]
+	s.uncompared = s.uncompared[len(turn):]
+	for _, number := range turn {
+		if p := t.packs[number]; p != nil && s.replaced(p) {
+			replaced = append(replaced, p)
+		}
+	}
+	return replaced
+}
 
 // replaced reports whether a pack's file has changed, and has another table. While it has none, the old one still finds what is left.
-// The caller holds refreshing.
 func (s *Store) replaced(p *pack) bool {
 	modified := s.modified(p.path)
 	if modified.Equal(p.modified) {
 		return false
 	}
-	rows, _, err := readPackTable(s.fs, p.path)
+	rows, size, err := readPackTable(s.fs, p.path)
+	if err == nil && p.entries(rows).sum() != p.sum {
+		return true
+	}
+	if err == nil && size == p.size {
+		s.confirm(p, modified)
+	}
 	if err == nil || errors.Is(err, ErrDamaged) {
 		p.modified = modified
 		p.swap(nil)
 	}
-	return err == nil && p.entries(rows).sum() != p.sum
+	return false
 }
 
-func (s *Store) addPack(t *table, name string) entries {
-	p := &pack{name: name, path: s.path(packsDir, name)}
-	p.modified = s.modified(p.path)
-	rows, size, err := readPackTable(s.fs, p.path)
-	if err != nil { // gc may have deleted and emptied it during that
-		_, gone := s.fs.Stat(p.path)
-		err = errors.Join(err, gone)
+// update changes a table that nobody has seen yet. It reads the added packs, and those of any damaged run. It returns all that are gone.
+func (s *Store) update(t *table, added []string, gone []*pack) []*pack {
+	before := *t
+	t.packs, t.named, t.runs, t.unreadable = maps.Clone(t.packs), maps.Clone(t.named), nil, map[string]error{}
+	for _, p := range gone {
+		delete(t.packs, p.number)
+		delete(t.named, p.name)
 	}
-	if errors.Is(err, fs.ErrNotExist) {
-		t.version++ // it was just rewritten, so a reader should look again
-		return nil
-	} else if err != nil {
-		t.unreadable[name] = err
-		return nil
+	for _, r := range before.runs {
+		if !r.damaged.Load() {
+			t.runs = append(t.runs, r)
+			continue
+		}
+		for _, p := range r.packsIn(t) {
+			added = append(added, p.name)
+		}
+	}
+	indexer := s.newIndexer(t, before.refresh == 1)
+	for read := range indexer.read(added) {
+		if p := t.named[read.name]; p != nil && (read.err != nil || read.layout != p.layout) {
+			gone = append(gone, p)
+			delete(t.packs, p.number)
+			delete(t.named, p.name)
+		}
+		switch {
+		case errors.Is(read.err, fs.ErrNotExist):
+			t.version++ // it was just rewritten, so a reader should look again
+		case read.err != nil:
+			t.unreadable[read.name] = read.err
+		default:
+			indexer.add(s.admit(t, read), read)
+		}
+	}
+	t.runs = t.compact(append(t.runs, indexer.finish()...))
+	if len(gone) > 0 || t.lastNumber != before.lastNumber {
+		t.version++
+	}
+	t.bytes, t.largest = 0, 0
+	for _, p := range t.packs {
+		t.bytes, t.largest = t.bytes+p.size, max(t.largest, p.size)
+	}
+	return gone
+}
+
+// admit gives a pack its number, unless it has one.
+func (s *Store) admit(t *table, read packReading) *pack {
+	if p := t.named[read.name]; p != nil {
+		return p
 	}
 	t.lastNumber++
-	p.number, p.size = t.lastNumber, size
-	t.packs[p.number] = p
-	added := p.entries(rows)
-	uncovered := size - int64(footerBytes)
-	for _, row := range rows {
-		uncovered -= int64(row.size) + int64(row.place.size)
+	p := &pack{number: t.lastNumber, name: read.name, path: s.path(packsDir, read.name), layout: read.layout, modified: read.modified}
+	t.packs[p.number], t.named[p.name] = p, p
+	s.confirm(p, read.modified)
+	for _, at := range read.damaged {
+		s.judged(location{p.number, at.offset, at.size}, false)
 	}
-	p.sum, p.hasGaps, p.rows = added.sum(), uncovered != 0, len(rows)
-	if len(rows) > 0 {
-		p.firstRow = rows[0].place.offset
-	}
-	for _, at := range s.readCheckRecord(p).damaged {
-		s.judged(at, false)
-	}
-	return added
+	return p
+}
+
+func (t *table) hasDamagedRun() bool {
+	return slices.ContainsFunc(t.runs, func(r *run) bool { return r.damaged.Load() })
 }
 
 func (p *pack) entries(rows []packRow) entries {
@@ -293,30 +247,4 @@ func (p *pack) entries(rows []packRow) entries {
 		es[i] = entry{keyOf(row.name), location{p.number, row.offset, row.size}, row.number}
 	}
 	return es
-}
-
-// sum stands for some entries, in any order.
-func (es entries) sum() (sum uint64) {
-	for i := range es {
-		sum += xxh3.HashSeed(es[i].key[:], uint64(es[i].offset)<<32|uint64(es[i].size))
-	}
-	return sum
-}
-
-// merge joins added to those of the table's entries whose packs remain. Newer copies come first.
-func (t *table) merge(added entries) entries {
-	added = added.sorted()
-	if len(t.entries) == 0 {
-		return added
-	}
-	merged := make(entries, 0, len(t.entries)+len(added))
-	for _, e := range t.entries {
-		for len(added) > 0 && added[0].key.compare(&e.key) <= 0 {
-			merged, added = append(merged, added[0]), added[1:]
-		}
-		if t.packs[e.pack] != nil {
-			merged = append(merged, e)
-		}
-	}
-	return append(merged, added...)
 }

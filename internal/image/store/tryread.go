@@ -18,9 +18,8 @@ func (s *Store) TryRead(name piece.Name, buf []byte) ([]byte, bool) {
 		return nil, false
 	}
 	t := s.table.Load()
-	for _, e := range t.entries.find(keyOf(name)) {
-		buf = slices.Grow(buf[:0], int(e.size))[:e.size]
-		if _, bad := s.bad.Load(e.location); !bad && t.packs[e.pack].tryRead(buf, int64(e.offset)) {
+	if e, found := t.tryFind(keyOf(name)); found {
+		if buf = slices.Grow(buf[:0], int(e.size))[:e.size]; t.packs[e.pack].tryRead(buf, int64(e.offset)) {
 			return buf, true
 		}
 	}

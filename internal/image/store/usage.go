@@ -2,14 +2,9 @@ package store
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
@@ -21,47 +16,45 @@ type Usage struct {
 	Unshared int64 `json:"unshared"` // of Stored, the bytes that no other image uses
 }
 
-// Usage reads the indexes of an image and of the others, and no pieces. It fails with ErrIncomplete if the image lacks an index page.
+// Usage reads an image's index, and the sections of the others. It fails with ErrIncomplete if the image lacks an index page.
 // What a missing page of another image covers counts as unshared.
 func (s *Store) Usage(ctx context.Context, image Record, others []Record) (usage Usage, _ error) {
-	var sizes []uint32
-	var incomplete error
-	places := map[uint64]int32{} // in sizes
-	err := s.walk(ctx, image.Digest, image.Size, func(ref piece.Ref, readable bool) {
-		if _, counted := places[ref.Name.Key()]; !counted {
-			places[ref.Name.Key()], sizes = int32(len(sizes)), append(sizes, ref.Size)
-			usage.Stored += int64(ref.Size)
+	t, err := s.refresh()
+	if err != nil {
+		return usage, err
+	}
+	var mu sync.Mutex // guards own
+	var own entries
+	_, unreadable, err := s.newSurvey(func(refs []piece.Ref) ([]piece.Ref, error) {
+		mu.Lock()
+		defer mu.Unlock()
+		for _, ref := range refs {
+			own = append(own, entry{key: keyOf(ref.Name), location: location{size: ref.Size}})
 		}
-		if !readable {
-			incomplete = fmt.Errorf("the index of %s is %w", image.Name, ErrIncomplete)
+		return nil, nil
+	}).add(ctx, image.Digest, image.Size)
+	if err != nil {
+		return usage, err
+	} else if len(unreadable) > 0 {
+		return usage, fmt.Errorf("the index of %s is %w", image.Name, ErrIncomplete)
+	}
+	own = slices.CompactFunc(own.sorted(), func(a, b entry) bool { return a.key == b.key })
+
+	shared, absent, marked := rowSet{}, map[key]bool{}, map[key]bool{}
+	for _, other := range others {
+		lacking, err := s.visitUses(ctx, t, other.Digest, index.AnySize, marked, shared.addAll)
+		if err != nil {
+			return usage, err
+		}
+		for _, ref := range lacking {
+			absent[keyOf(ref.Name)] = true
+		}
+	}
+	err = t.lookUp(len(own), func(i int) key { return own[i].key }, func(i int, copies entries) {
+		usage.Stored += int64(own[i].size)
+		if !absent[own[i].key] && !slices.ContainsFunc(copies, func(e entry) bool { return shared.has(e.pack, e.row) }) {
+			usage.Unshared += int64(own[i].size)
 		}
 	})
-	if err != nil || incomplete != nil || slices.ContainsFunc(others, func(other Record) bool { return other.Digest == image.Digest }) {
-		return usage, errors.Join(err, incomplete)
-	}
-
-	shared := make([]atomic.Bool, len(sizes))
-	var walked sync.Map // Releases have many pages in common, and one walk through each is enough.
-	firstVisit := func(page piece.Ref) bool {
-		_, again := walked.LoadOrStore(page.Name.Key(), nil)
-		return !again
-	}
-	var group errgroup.Group
-	group.SetLimit((runtime.GOMAXPROCS(0) + 1) / 2) // the other cores are the guests'
-	for _, other := range others {
-		group.Go(func() error {
-			return s.walkPages(ctx, other.Digest, index.AnySize, firstVisit, func(ref piece.Ref, _ bool) {
-				if i, own := places[ref.Name.Key()]; own && !shared[i].Load() {
-					shared[i].Store(true)
-				}
-			})
-		})
-	}
-	err = group.Wait()
-	for i, size := range sizes {
-		if !shared[i].Load() {
-			usage.Unshared += int64(size)
-		}
-	}
 	return usage, err
 }

@@ -1,15 +1,12 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
-	"runtime"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
+	"sync"
 
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
@@ -18,17 +15,9 @@ import (
 // walk calls visit for each page and piece of an image. If a page cannot be read, readable
 // is false and what it covers is left out. size may be index.AnySize.
 func (s *Store) walk(ctx context.Context, digest piece.Name, size int64, visit func(ref piece.Ref, readable bool)) error {
-	return s.walkPages(ctx, digest, size, func(piece.Ref) bool { return true }, visit)
-}
-
-// walkPages is walk that leaves out the pages that enter refuses, and all below them.
-func (s *Store) walkPages(ctx context.Context, digest piece.Name, size int64, enter func(page piece.Ref) bool, visit func(ref piece.Ref, readable bool)) error {
 	var page lastPage
 	return index.New(&page, digest, size).Walk(ctx, piece.Bulk,
 		func(ref piece.Ref, _, _ int64) error {
-			if !enter(ref) {
-				return index.ErrSkipPage
-			}
 			var err error
 			page, err = s.readFrom(s.table.Load(), ref.Name, page) // the index is done with the last one
 			if err != nil {
@@ -55,20 +44,41 @@ type lastPage []byte
 func (p *lastPage) Get(context.Context, piece.Ref, piece.Need) ([]byte, error) { return *p, nil }
 
 // Missing lists an image's pages and pieces that are absent or damaged, as far as the pages present tell.
-// It reads only the pages, and the copies whose last read failed.
+// It reads only the pages above the leaves, the leaves of sections that are new to the store, and the copies whose last read failed.
 func (s *Store) Missing(ctx context.Context, r Record) ([]piece.Ref, error) {
 	t, err := s.refresh()
 	if err != nil {
 		return nil, err
 	}
-	return s.lacking(ctx, r, func(refs []piece.Ref) ([]piece.Ref, error) {
-		return s.confirmLacking(ctx, chosen(refs, s.lacks(t, refs)))
-	})
+	lacking, err := s.visitUses(ctx, t, r.Digest, r.Size, nil, func(rowSet) {})
+	if err != nil {
+		return nil, err
+	}
+	return s.confirmLacking(ctx, distinct(lacking))
 }
 
 // MissingPages is Missing for the index alone.
 func (s *Store) MissingPages(ctx context.Context, r Record) ([]piece.Ref, error) {
-	return s.lacking(ctx, r, func([]piece.Ref) ([]piece.Ref, error) { return nil, nil })
+	t, err := s.refresh()
+	if err != nil {
+		return nil, err
+	}
+	bad, err := s.badRows(t)
+	if err != nil {
+		return nil, err
+	}
+	o, err := s.outline(ctx, r.Digest, r.Size)
+	if err != nil {
+		return nil, err
+	}
+	var unknown []index.Branch
+	for _, c := range s.sectionsOf(o) {
+		if !s.sections.get(c.key).soundIn(t, bad) {
+			unknown = append(unknown, c.leaves...)
+		}
+	}
+	_, unreadable, err := s.newSurvey(func([]piece.Ref) ([]piece.Ref, error) { return nil, nil }).addLeaves(ctx, unknown)
+	return distinct(append(o.unreadable, unreadable...)), err
 }
 
 // confirmLacking returns those of some pieces that have no sound copy now. A failed read may have been a passing one.
@@ -89,44 +99,14 @@ func chosen(refs []piece.Ref, flags []bool) (some []piece.Ref) {
 	return some
 }
 
-// lacking lists an image's unreadable pages, and the pages and pieces that sift keeps. It sifts several batches at once.
-func (s *Store) lacking(ctx context.Context, r Record, sift func([]piece.Ref) ([]piece.Ref, error)) ([]piece.Ref, error) {
-	const batchRefs = 4096
-	var looking errgroup.Group
-	looking.SetLimit(max(4, runtime.GOMAXPROCS(0)/2)) // leaves cores for guests
-	var unreadable, filling []piece.Ref
-	var batches []*[]piece.Ref
-	look := func() {
-		batch := new(filling)
-		batches, filling = append(batches, batch), nil
-		looking.Go(func() (err error) {
-			*batch, err = sift(*batch)
-			return err
-		})
-	}
-	err := s.walk(ctx, r.Digest, r.Size, func(ref piece.Ref, readable bool) {
-		if !readable {
-			unreadable = append(unreadable, ref)
-			return
-		}
-		filling = append(filling, ref)
-		if len(filling) == batchRefs {
-			look()
-		}
+// distinct leaves the first of each name, in place.
+func distinct(refs []piece.Ref) []piece.Ref {
+	listed := make(map[piece.Name]bool, len(refs))
+	return slices.DeleteFunc(refs, func(ref piece.Ref) bool {
+		again := listed[ref.Name]
+		listed[ref.Name] = true
+		return again
 	})
-	look()
-	err = cmp.Or(looking.Wait(), err)
-
-	var missing []piece.Ref
-	listed := map[piece.Name]bool{}
-	for _, batch := range append(batches, &unreadable) {
-		for _, ref := range *batch {
-			if !listed[ref.Name] {
-				missing, listed[ref.Name] = append(missing, ref), true
-			}
-		}
-	}
-	return missing, err
 }
 
 // Damage is what is wrong with one image.
@@ -151,10 +131,6 @@ func (s *Store) Verify(ctx context.Context, held ...piece.Name) ([]Damage, error
 	for _, name := range slices.Sorted(maps.Keys(c.unreadable)) {
 		found = append(found, Damage{Name: name, Reason: c.unreadable[name].Error()})
 	}
-	proof, err := s.NewProof()
-	if err != nil {
-		return nil, err
-	}
 	images := slices.Clone(c.live)
 	for _, digest := range held {
 		is := func(r Record) bool { return r.Digest == digest }
@@ -164,8 +140,12 @@ func (s *Store) Verify(ctx context.Context, held ...piece.Name) ([]Damage, error
 			images = append(images, Record{Name: digest.String(), Digest: digest, Size: index.AnySize})
 		}
 	}
+	damaged, err := s.readAll(ctx, images)
+	if err != nil {
+		return nil, err
+	}
 	for _, r := range images {
-		pieces, err := proof.Damaged(ctx, r)
+		pieces, err := damaged(r)
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
@@ -178,4 +158,39 @@ func (s *Store) Verify(ctx context.Context, held ...piece.Name) ([]Damage, error
 		}
 	}
 	return found, nil
+}
+
+// readAll reads some images from the device, and a page or a piece that they share only once. It goes by their pages, and by no section.
+// It returns a function that is Damaged for one of them.
+func (s *Store) readAll(ctx context.Context, images []Record) (damaged func(Record) ([]piece.Ref, error), _ error) {
+	losses := s.losses.Load()
+	t, err := s.refresh()
+	if err != nil {
+		return nil, err
+	}
+	proof, all := s.proofOf(t), demand{newToo: true}
+	defer s.rereader.enrol(proof)()
+
+	var mu sync.Mutex // guards rows
+	rows, whole := rowSet{}, true
+	listing := s.newSurvey(func(refs []piece.Ref) ([]piece.Ref, error) {
+		u := use{rows: rowSet{}}
+		err := s.addRefs(t, &u, refs)
+		mu.Lock()
+		defer mu.Unlock()
+		rows.addAll(u.rows)
+		return u.lacking[:min(1, len(u.lacking))], err
+	})
+	for _, r := range images {
+		lacking, err := listing.lacking(ctx, r)
+		whole = whole && err == nil && len(lacking) == 0
+	}
+	allSound, readErr := proof.read(ctx, t, rows, all) // the second survey meets any failure, and says whose it is
+	if t, err = s.refresh(); err != nil {
+		return nil, err
+	} else if whole && allSound && readErr == nil && s.losses.Load() == losses {
+		return func(Record) ([]piece.Ref, error) { return nil, nil }, nil
+	}
+	judging := proof.newSurvey(ctx, t, all)
+	return func(r Record) ([]piece.Ref, error) { return judging.lacking(ctx, r) }, nil
 }

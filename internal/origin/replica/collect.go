@@ -42,7 +42,7 @@ func (r *Replica) Gone(req *http.Request, digest piece.Name) (bool, error) {
 	return len(missing) > 0, err
 }
 
-// Usage compares an image with the other live ones. That reads all their indexes, so requests take turns.
+// Usage compares an image with the other live ones. That looks up all of its pieces, so requests take turns.
 func (r *Replica) Usage(req *http.Request, name string) (store.Usage, error) {
 	if err := r.measuring.Acquire(req.Context(), 1); err != nil {
 		return store.Usage{}, err

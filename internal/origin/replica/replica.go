@@ -85,9 +85,10 @@ func New(config Config) *Replica {
 	}
 }
 
-// Start begins the copier, the census and the scrub, and keeps the store's reserve topped up.
+// Start begins the copier, the census and the scrub, and keeps the store's reserve topped up and its piece table saved.
 func (r *Replica) Start() {
 	r.config.Tasks.GoEvery(chores.LookPeriod, "keep room for gc", r.KeepRoom)
+	r.config.Tasks.GoEvery(chores.LookPeriod, "save the store's piece table", func() error { return r.config.Store.Tidy(r.ctx) })
 	r.config.Tasks.Go(r.copyFromPeers)
 	r.config.Tasks.Go(r.keepCensus)
 	r.config.Tasks.Go(func() { r.scrubStore(r.census.longestPause) })
