@@ -36,7 +36,12 @@ func (c *collection) postGuard(ctx context.Context) error {
 		going = append(going, slices.DeleteFunc(all, func(e entry) bool { return p.live.has(e.row) || p.doubled.has(e.row) })...)
 	}
 	c.restartGuard(going)
-	return c.patrol(ctx, c.table)
+	return c.patrolAhead(ctx)
+}
+
+// patrolAhead leaves little for the round that holds up the publishes.
+func (c *collection) patrolAhead(ctx context.Context) error {
+	return c.patrol(ctx, c.recent(), func() error { return c.ReviewRecords() })
 }
 
 func (c *collection) restartGuard(going entries) {
@@ -44,7 +49,8 @@ func (c *collection) restartGuard(going entries) {
 }
 
 // patrol spares each doomed pack that would take with it a piece that an image or a publish needs now.
-func (c *collection) patrol(ctx context.Context, now *table) error {
+// The round before a deletion must review the records with RereadRecords.
+func (c *collection) patrol(ctx context.Context, now *table, review func() error) error {
 	relied, err := c.reliances(c.guard.leases) // first, as in mark
 	if err != nil {
 		return err
@@ -55,7 +61,7 @@ func (c *collection) patrol(ctx context.Context, now *table) error {
 	for _, digest := range relied.images {
 		_, _ = c.spareImage(ctx, digest) // one whose index is damaged cannot be bound
 	}
-	all, err := c.readClaims()
+	all, err := c.readClaims(review)
 	if err != nil {
 		return err
 	} else if err := c.checkPacks(now); err != nil {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
@@ -57,8 +56,8 @@ func (c *collection) refuseFor(n neededImage, cause error) error {
 }
 
 // readClaims fails on a record that cannot be read, unless it is known to be of no use.
-func (c *collection) readClaims() (all claims, _ error) {
-	images, err := c.readRecords()
+func (c *collection) readClaims(review func() error) (all claims, _ error) {
+	images, err := c.recordsAfter(review())
 	if err == nil {
 		err = c.checkRecords(images, &all)
 	}
@@ -110,8 +109,7 @@ func (c *collection) checkRecords(images recordFiles, all *claims) error {
 	for name, err := range images.unreadable {
 		return c.refusal("image "+name, repairFirst, err)
 	}
-	removed, err := c.UnreadableRemoved()
-	for name, err := range removed {
+	for name, err := range images.unreadableRemoved {
 		switch {
 		case slices.Contains(c.plan.Free, name):
 			all.freed = append(all.freed, name)
@@ -121,22 +119,13 @@ func (c *collection) checkRecords(images recordFiles, all *claims) error {
 			return c.refusal("the removed image "+name+", on which a VM may stand", "start or forget the hosts that are down, or restore its record", err)
 		}
 	}
-	return err
+	return nil
 }
 
 // UnreadableRemoved says what is wrong with each record of a removed image that cannot be read.
 func (s *Store) UnreadableRemoved() (map[string]error, error) {
-	files, err := s.list(imagesDir)
-	unreadable := map[string]error{}
-	for _, file := range files {
-		name, isRecord := strings.CutSuffix(file, recordSuffix)
-		if _, err := s.Image(name); isRecord && errors.Is(err, ErrRemoved) {
-			if _, err := s.readRecord(name); err != nil && !errors.Is(err, ErrNotFound) {
-				unreadable[name] = err
-			}
-		}
-	}
-	return unreadable, err
+	images, err := s.readRecords()
+	return images.unreadableRemoved, err
 }
 
 // mark takes the table, and unites the rows that the images and the publishes use.
@@ -147,7 +136,7 @@ func (c *collection) mark(ctx context.Context) (err error) {
 	relied, err := c.reliances(map[*Lease]int{})
 	if err != nil {
 		return err
-	} else if c.first, err = c.readClaims(); err != nil {
+	} else if c.first, err = c.readClaims(c.RereadRecords); err != nil {
 		return err
 	} else if c.table, err = c.relist(); err != nil {
 		return err

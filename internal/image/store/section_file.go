@@ -10,6 +10,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/zeebo/xxh3"
 
+	"swarmboot/internal/platform/longlock"
 	"swarmboot/internal/platform/vfs"
 )
 
@@ -112,6 +113,15 @@ type sectionCache struct {
 	mu    sync.RWMutex
 	rows  map[key]rowSet
 	bytes int
+
+	turns [1024]longlock.Mutex // by key
+}
+
+// takeTurn keeps others from working out a section until done, so that images which are counted together do that once.
+func (c *sectionCache) takeTurn(k key) (done func()) {
+	turn := &c.turns[k.place(len(c.turns))]
+	turn.Lock()
+	return turn.Unlock
 }
 
 func (c *sectionCache) get(k key) rowSet {

@@ -16,8 +16,8 @@ import (
 const (
 	// deletingFor bounds the deletions that one pause of the publishes takes. A file system may need 50 ms to free a pack.
 	deletingFor = 200 * time.Millisecond
-	// deletedTogether packs share a sync of their folder.
-	deletedTogether = 8
+	// Up to deletedTogether packs share a sync of their folder, as far as they are no larger than a few full ones.
+	deletedTogether, bytesTogether = 64, 4 * fullPack
 )
 
 func (c *collection) sweep(ctx context.Context) error {
@@ -119,7 +119,7 @@ func (c *collection) deleteSome(ctx context.Context, packs []*share) (left []*sh
 	if !retry.Sleep(ctx, min(c.paused, 2*lockPoll)) { // those that the last pause held up go first
 		return nil, ctx.Err()
 	}
-	if err := c.patrol(ctx, c.recent()); err != nil { // which leaves little for the pause
+	if err := c.patrolAhead(ctx); err != nil {
 		return nil, err
 	}
 	release, err := c.awaitGap(ctx, laterGapTimeout)
@@ -134,14 +134,15 @@ func (c *collection) deleteSome(ctx context.Context, packs []*share) (left []*sh
 		return nil, err
 	} else if !c.standsIn(now) {
 		return nil, fmt.Errorf("%w: the store's packs have been changed beside it", ErrPublishing)
-	} else if err := c.patrol(ctx, now); err != nil {
+	} else if err := c.patrol(ctx, now, c.RereadRecords); err != nil {
 		return nil, err
 	}
 	packs = slices.DeleteFunc(packs, func(p *share) bool { return p.spared })
 	for began := time.Now(); len(packs) > 0 && time.Since(began) < deletingFor; {
 		var names []string
-		for _, p := range packs[:min(deletedTogether, len(packs))] {
-			names, p.deleted = append(names, p.name), true
+		for bytes := int64(0); len(names) < min(deletedTogether, len(packs)) && bytes < bytesTogether; {
+			p := packs[len(names)]
+			names, bytes, p.deleted = append(names, p.name), bytes+p.size, true
 			defer p.swap(nil)
 		}
 		c.swept, packs = true, packs[len(names):]

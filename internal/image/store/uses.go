@@ -76,6 +76,7 @@ func (s *Store) visitUses(ctx context.Context, t *table, digest piece.Name, size
 	for i, c := range sections {
 		if found[i].rows = s.sections.get(c.key); !found[i].rows.soundIn(t, bad) {
 			looking.Go(func() (err error) {
+				defer s.sections.takeTurn(c.key)()
 				found[i], err = s.sectionUse(ctx, t, c, bad)
 				return err
 			})
@@ -105,7 +106,9 @@ func (s rowSet) soundIn(t *table, bad rowSet) bool {
 
 // sectionUse reads a section's file or, failing that, its leaves.
 func (s *Store) sectionUse(ctx context.Context, t *table, c section, bad rowSet) (use, error) {
-	if !c.small {
+	if rows := s.sections.get(c.key); rows.soundIn(t, bad) { // another image has just had it worked out
+		return use{rows: rows}, nil
+	} else if !c.small {
 		if rows := s.loadSection(t, c.key); rows.soundIn(t, bad) {
 			s.sections.put(c.key, rows)
 			return use{rows: rows}, nil

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
@@ -20,6 +22,8 @@ import (
 )
 
 const (
+	// calmPeriod bounds the wait for what no change announces, such as a host's claim on a removed image.
+	calmPeriod = time.Minute
 	// censusPeriod is how often every image is walked, although the store has shown no loss.
 	censusPeriod = 24 * time.Hour
 )
@@ -31,9 +35,22 @@ type census struct {
 	begun        chan struct{} // closed once the images that were there at the start are counted
 	taking       longlock.Mutex
 	stranded     atomic.Pointer[[]string]
+	calm         calm // under taking
 
 	mu     sync.Mutex
 	counts map[piece.Name]count // by digest
+}
+
+// A calm is what the last census saw, if it found every image whole. While that holds, another would find nothing to do.
+type calm struct {
+	changed <-chan struct{} // the catalogue's
+	uses    []piece.Name
+	losses  uint64
+	until   time.Time
+}
+
+func (c calm) holds(now calm) bool {
+	return c.changed == now.changed && c.losses == now.losses && slices.Equal(c.uses, now.uses) && time.Now().Before(c.until)
 }
 
 // A count is the last walk of an image.
@@ -82,15 +99,19 @@ func (r *Replica) takeCensus() {
 	c := &r.census
 	c.taking.Lock()
 	defer c.taking.Unlock()
-	var incomplete []duty
-	losses, bytes, duties := r.config.Store.Losses(), r.config.Store.Size(), r.duties()
+	now := calm{r.config.Catalog.Changed(), r.config.Catalog.Uses(), r.config.Store.Losses(), time.Now().Add(min(calmPeriod, c.longestPause))}
+	if c.calm.holds(now) {
+		return
+	}
+	bytes, duties := r.config.Store.Size(), r.duties()
 	defer r.findStranded(duties)
-	for _, image := range duties {
+	incomplete := r.countAll(slices.DeleteFunc(slices.Clone(duties), func(image duty) bool {
 		last := c.last(image.Digest)
-		due := last.losses != losses || time.Now().After(last.due) || !last.whole() && last.bytes != bytes
-		if due && r.ctx.Err() == nil && !r.count(image.Record).whole() {
-			incomplete = append(incomplete, image)
-		}
+		return last.losses == now.losses && !time.Now().After(last.due) && (last.whole() || last.bytes == bytes)
+	}))
+	c.calm = now
+	if r.scrubbed.damaged.Load() > 0 || slices.ContainsFunc(duties, func(image duty) bool { return !c.last(image.Digest).whole() }) {
+		c.calm = calm{}
 	}
 	if !c.hasBegun() {
 		close(c.begun)
@@ -101,6 +122,29 @@ func (r *Replica) takeCensus() {
 	if len(incomplete) > 0 || r.scrubbed.damaged.Load() > 0 {
 		r.reportDamage()
 	}
+}
+
+// countAll counts a few images at once, and returns those that are not whole. It counts a digest once, whatever names it has.
+func (r *Replica) countAll(images []duty) (incomplete []duty) {
+	const together = 4
+	var counting errgroup.Group
+	counting.SetLimit(together)
+	seen := map[piece.Name]bool{}
+	images = slices.DeleteFunc(images, func(image duty) bool {
+		again := seen[image.Digest]
+		seen[image.Digest] = true
+		return again
+	})
+	for _, image := range images {
+		if r.ctx.Err() == nil {
+			counting.Go(func() error {
+				r.count(image.Record)
+				return nil
+			})
+		}
+	}
+	_ = counting.Wait() // a count notes its own failure
+	return slices.DeleteFunc(images, func(image duty) bool { return r.census.last(image.Digest).whole() })
 }
 
 // mendAll can take long, so meanwhile it counts any whole image that may have lost pieces. The next census mends those.
