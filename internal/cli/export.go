@@ -143,8 +143,8 @@ func awaitSafe(e *env, client *originclient.Client, name string) error {
 	const timeout, period = 5 * time.Minute, time.Second
 	pending := func(l originapi.Listing) bool { return l.Name == name && l.Stage == catalog.Bootable && !l.Removed }
 	for waited := time.Duration(0); ; waited += period {
-		all, err := client.List(e.ctx)
-		if (err == nil || len(all.Images) > 0) && !slices.ContainsFunc(all.Images, pending) {
+		all, err := client.List(e.ctx, name)
+		if (err == nil || all.Farm != "") && !slices.ContainsFunc(all.Images, pending) {
 			return nil
 		} else if waited == 0 {
 			e.log.Info("waiting for the image's upload", "image", name, "at_most", timeout)

@@ -90,7 +90,7 @@ func (o *Origin) list(r *http.Request, query originapi.ListQuery) (catalog.Inven
 	}
 	doubt := o.checkList(r.Context(), query)
 	o.awaitFirstCount()
-	inventory := o.catalog.Inventory()
+	inventory := o.catalog.Inventory(query.Names...)
 	inventory.Run = o.farm.run
 	if doubt != nil {
 		inventory.Doubt = doubt.Error()

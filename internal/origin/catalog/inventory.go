@@ -33,11 +33,7 @@ func (c *Catalog) Listings() []Listing {
 func (c *Catalog) UnheldListings(as Receipt, others []string) (_ []Listing, current bool) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	named := map[string]bool{}
-	for _, key := range others {
-		named[key] = true
-	}
-	return c.listings(c.liveAmong(c.unheld, named)), as.Farm != "" && as == c.state.receipt()
+	return c.listings(c.liveAmong(c.unheld, setOf(others))), as.Farm != "" && as == c.state.receipt()
 }
 
 // listings describes some images. The caller holds mu.
@@ -69,13 +65,18 @@ type Inventory struct {
 	Unaware  []string `json:"unaware,omitempty"`
 }
 
-// Inventory lists what this origin knows and holds.
-func (c *Catalog) Inventory() Inventory {
+// Inventory lists what this origin knows and holds. If any images are named, it lists no others.
+func (c *Catalog) Inventory(names ...string) Inventory {
 	inventory := Inventory{Summary: c.Summary()}
-	held, unheld := c.Spared()
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	inventory.Images, inventory.Tags = c.listings(slices.Concat(held, unheld, c.live)), maps.Clone(c.state.Tags)
+	trash, live := c.state.Trash, c.live
+	if len(names) > 0 {
+		named := setOf(names)
+		trash, live = c.trashAmong(maps.Keys(named)), c.liveAmong(named)
+	}
+	held, unheld := c.sparedAmong(trash)
+	inventory.Images, inventory.Tags = c.listings(slices.Concat(held, unheld, live)), maps.Clone(c.state.Tags)
 	return inventory
 }
 

@@ -95,6 +95,14 @@ func setMember(set map[string]bool, key string, member bool) {
 	}
 }
 
+func setOf(keys []string) map[string]bool {
+	set := make(map[string]bool, len(keys))
+	for _, key := range keys {
+		set[key] = true
+	}
+	return set
+}
+
 // liveAmong lists those of some sets' names that are live, the oldest first. The caller holds mu.
 func (c *Catalog) liveAmong(sets ...map[string]bool) (records []store.Record) {
 	keys := map[string]bool{}

@@ -14,4 +14,6 @@ type Overview = catalog.Overview
 type ListQuery struct {
 	// CatchUp has the origin first hear from a majority, and write the log to its disk anew.
 	CatchUp bool `json:"catch_up,omitempty"`
+	// Names, if there are any, lets the origin leave out the other images. One of 0.6.0 does not.
+	Names []string `json:"names,omitempty"`
 }

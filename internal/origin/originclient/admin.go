@@ -19,7 +19,7 @@ func (c *Client) Remove(ctx context.Context, names []string) ([]catalog.Listing,
 	if err != nil {
 		return nil, err
 	}
-	before, _ := q.List(ctx) // it only describes the images
+	before, _ := q.List(ctx, names...) // it only describes the images
 	outcome, err := q.change(ctx, catalog.Command{Remove: &catalog.Removal{Names: names}}, nil)
 	removed := []catalog.Listing{}
 	for _, name := range outcome.Retired.Removed {

@@ -11,8 +11,9 @@ import (
 )
 
 // List merges the inventories of the origins that answer, and returns an error if any does not, or is of another farm.
-func (c *Client) List(ctx context.Context) (originapi.Overview, error) {
-	return c.Survey(ctx, originapi.ListQuery{})
+// If any images are named, it may leave out the others.
+func (c *Client) List(ctx context.Context, names ...string) (originapi.Overview, error) {
+	return c.Survey(ctx, originapi.ListQuery{Names: names})
 }
 
 // Survey is List with a query.

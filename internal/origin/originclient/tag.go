@@ -57,7 +57,7 @@ func (q Quorum) countCopies(ctx context.Context, image string, least int) int {
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	all, _ := q.List(ctx) // an origin that is silent does not count
+	all, _ := q.List(ctx, image) // an origin that is silent does not count
 	copies, _ := holders(all, image)
 	return copies
 }
