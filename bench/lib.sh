@@ -37,8 +37,8 @@ seconds() {
 	jq -n "($EPOCHREALTIME - $began) * 1000 | round / 1000"
 }
 
-# nanoseconds PID prints the processor time of a process's threads.
-nanoseconds() { cat /proc/"$1"/task/*/schedstat | awk '{sum += $1} END {printf "%.0f", sum}'; }
+# nanoseconds PID... prints the processor time of some processes' threads.
+nanoseconds() { for pid; do cat /proc/"$pid"/task/*/schedstat; done | awk '{sum += $1} END {printf "%.0f", sum}'; }
 
 origin=127.0.77.1:27400
 

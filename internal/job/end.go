@@ -125,7 +125,7 @@ func (j *Job) report(signalled context.Context, request nodeapi.Detach) (nodeapi
 	defer cancel()
 	trouble := j.trouble
 	if request.Outcome == nodeapi.JobFailed { // the detach may fail with the host's disk, and then says nothing of the job's
-		_ = trouble.look(ctx, j.Node, request.ID) // the detach notices a node that is away
+		trouble.look(ctx, j.Node, request.ID) // the detach notices a node that is away
 	}
 	result, tries, err := j.tellNode(signalled, request)
 	if request.Outcome == nodeapi.JobFailed {

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	lookEvery = time.Second
+	lookEvery = nodeapi.FollowEvery
 	// missedLooks in a row mean that the node has been away for over 2 s, which a quick restart is not.
 	missedLooks = 3
 	// firstReconnect is when QEMU tries again after a break. If it is refused then, its next try comes after 3 s.
@@ -36,7 +36,7 @@ type troubleLog struct {
 	used  bool          // it has been seen to be read or written, which a restart of the node may hide
 	kept  bool          // the job has given it up
 
-	nodeWent atomic.Bool // since the last look began
+	nodeWent atomic.Bool // since the last call of noteBreak
 	node     nodeapi.Client
 	nodesRun time.Time // see runOf
 	// unheard holds from the node's going until the guest is seen to be back.
@@ -81,6 +81,8 @@ func (l *troubleLog) follow(ctx context.Context, node nodeapi.Client, disk *node
 	case disk != nil && (disk.ID == id || disk.ID == ""): // one whose record cannot be read has none
 		l.see(disk)
 	default: // it may have been kept since the last look, too
+		ctx, cancel := context.WithTimeout(ctx, lookEvery)
+		defer cancel()
 		l.kept, _ = node.GivenUp(ctx, id) // without an answer, the disk counts as lost
 		if !l.kept && ctx.Err() == nil {
 			l.tell(nodeapi.Trouble{Kind: nodeapi.Lost, Message: "the job's disk has been deleted or replaced"})
@@ -96,32 +98,53 @@ func (l *troubleLog) watch(node nodeapi.Client, id string) (stop func()) {
 	stalls := make(chan string, 1)
 	both.Go(func() { watchRestarts(ctx, node, l.vm, &l.nodeWent, stalls) })
 	both.Go(func() {
-		for missed, next := 0, time.Now().Add(lookEvery); retry.Sleep(ctx, time.Until(next)); {
-			next = time.Now().Add(lookEvery)
-			if l.look(ctx, node, id) == nil {
-				missed = 0
-			} else if ctx.Err() == nil {
-				missed++
-			}
-			if missed == missedLooks {
-				l.tell(nodeapi.Trouble{Kind: nodeapi.Stall, Message: "the node has not answered for over 2 s"})
-			}
-			l.tellStall(stalls)
+		for missed := 0; retry.Sleep(ctx, lookEvery); {
+			l.listen(ctx, id, func(answered bool) {
+				if missed++; answered {
+					missed = 0
+				} else if missed == missedLooks {
+					l.tell(nodeapi.Trouble{Kind: nodeapi.Stall, Message: "the node has not answered for over 2 s"})
+				}
+				l.tellStall(stalls)
+			})
 		}
 	})
 	return func() { cancel(); both.Wait(); l.noteBreak(); l.tellStall(stalls) }
 }
 
-func (l *troubleLog) look(ctx context.Context, node nodeapi.Client, id string) error {
+// listen follows the disk for as long as one run of the node answers. It calls looked after each word from the node, and for each that fails to come.
+func (l *troubleLog) listen(ctx context.Context, id string, looked func(answered bool)) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	l.noteBreak()
+	for news, reached := l.node.Follow(ctx, l.vm), false; ; {
+		select {
+		case disk, open := <-news:
+			if !open && !reached && ctx.Err() == nil {
+				looked(false)
+			}
+			if !open || l.noteBreak() { // the word may be from before the break
+				return
+			}
+			reached = true
+			l.follow(ctx, l.node, disk, id)
+			l.noteReturn()
+			looked(true)
+		case <-time.After(lookEvery + lookEvery/4):
+			looked(false)
+		}
+	}
+}
+
+// look asks the node once.
+func (l *troubleLog) look(ctx context.Context, node nodeapi.Client, id string) {
 	l.noteBreak()
 	ctx, cancel := context.WithTimeout(ctx, lookEvery)
 	defer cancel()
-	disk, err := node.Disk(ctx, l.vm)
-	if err == nil {
+	if disk, err := node.Disk(ctx, l.vm); err == nil {
 		l.follow(ctx, node, disk, id)
 		l.noteReturn()
 	}
-	return err
 }
 
 // sumUpStall gives the whole length of a wait that was told while it still went on. It is for the end of the job.
@@ -157,14 +180,16 @@ func (l *troubleLog) socketIsNew() bool {
 	return !now.Equal(was)
 }
 
-func (l *troubleLog) noteBreak() {
+// noteBreak reports whether the node has gone since the last call.
+func (l *troubleLog) noteBreak() bool {
 	if went, renewed := l.nodeWent.Swap(false), l.socketIsNew(); !went && !renewed || l.unheard {
-		return
+		return went || renewed
 	}
 	l.unheard, l.guests, l.restarted = true, nil, true
 	if l.disk != nil {
 		l.guests = l.disk.Processes
 	}
+	return true
 }
 
 // noteReturn looks for a client from before the break, or for any if none was known.

@@ -41,6 +41,10 @@ func handler(n Node) http.Handler {
 	handle("GET", "status", query(n.Status))
 	handle("GET", "disks", query(n.Disks))
 	handle("GET", "disks/{vm}", func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Has("follow") {
+			followDisk(n, w, r)
+			return
+		}
 		disk, err := n.Disk(r.Context(), r.PathValue("vm"))
 		reply(w, disk, err)
 	})
