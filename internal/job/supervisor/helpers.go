@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime/debug"
 	"slices"
 	"strconv"
 	"syscall"
@@ -28,9 +27,6 @@ const (
 // Any program that can call Run can be its helpers, which then skip the rest of the program's start-up.
 // Their arguments are the numbers of inherited descriptors, the first of which is the line to Run.
 func init() {
-	if len(os.Args) > 1 && (os.Args[0] == guardName || os.Args[0] == keeperName) {
-		shedSoon()
-	}
 	switch {
 	case len(os.Args) == 2 && os.Args[0] == guardName:
 		syscall.Exit(guard(inherited(1)))
@@ -39,8 +35,6 @@ func init() {
 		syscall.Exit(0)
 	}
 }
-
-func shedSoon() { time.AfterFunc(2*time.Second, debug.FreeOSMemory) }
 
 func inherited(argument int) *os.File {
 	fd, err := strconv.Atoi(os.Args[argument])

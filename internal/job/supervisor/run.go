@@ -27,7 +27,6 @@ type Hooks struct {
 // The exit code is as a shell gives it, except that a job that was told to stop never has 0, but 128
 // plus that signal. An error means that the command is not known to have started. ctx can only prevent the start.
 func Run(ctx context.Context, cmd *exec.Cmd, hooks Hooks) (code int, err error) {
-	shedSoon()
 	signals := catch()
 	defer signal.Stop(signals)
 	bystander, look := newBystander(), time.Tick(orderDelay)
