@@ -167,6 +167,7 @@ Entries from before 0.7.0 name scripts in `test/known`. Those are now in `test/s
 | [unsure-clients](unsure-clients.md) | The node serves only processes that it can see, and deletes no disk without evidence that it knows them all. | Yes. |
 | [disk-life](disk-life.md) | One state machine in the node decides every change in a disk's life. | Yes. |
 | [job-processes](job-processes.md) | A supervising process ends everything that a job started. | Yes. |
+| [idle-jobs](idle-jobs.md) | The node tells each job of its disk over one lasting connection. A job keeps its three Go processes. | Yes. Its memory and threads missed their targets. |
 | [disk-ledger](disk-ledger.md) | A job's disk is published only on the node's durable word that no request failed. | Yes. |
 | [job-verdicts](job-verdicts.md) | A job that leaves a guest on its disk has failed, a dropped guest is trouble, and placeholders belong to the innermost `run`. | In part. [verdict-by-open-disk](verdict-by-open-disk.md) overturned how a guest is recognised. |
 | [verdict-by-open-disk](verdict-by-open-disk.md) | A job is judged by who has its disk open, and fails where that does not decide. A cancel is held back for at most 5 s. | Yes. |

@@ -156,6 +156,9 @@ func measure(groups []limitedGroup) usage {
 	}
 	if info.MemAvailableBytes != nil && info.MemTotalBytes != nil { // with no /proc, the budget alone holds
 		now.machine, now.available = int64(*info.MemTotalBytes), int64(*info.MemAvailableBytes)
+		if info.HugetlbBytes != nil { // that pool is in the total, and never available
+			now.machine -= int64(*info.HugetlbBytes)
+		}
 	}
 	for _, group := range groups {
 		now = group.tighten(now)

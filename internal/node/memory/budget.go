@@ -5,8 +5,8 @@ import "github.com/KimMachineGun/automemlimit/memlimit"
 const (
 	// Least is the smallest budget.
 	Least Budget = 128 << 20
-	// leastDefault and usualDefault bound the default, except on a machine that is large enough for more disks than that holds.
-	leastDefault, usualDefault Budget = 256 << 20, 4 << 30
+	// leastDefault is the default on a small machine.
+	leastDefault Budget = 256 << 20
 	// MostDisks is how many disks a host can have with any budget.
 	MostDisks = 1024
 	// perDisk is the budget that each disk calls for. A busy one takes about 6 MiB: device.OwnBytes, and the pieces on their way into them.
@@ -18,7 +18,7 @@ const (
 // Budget is all the memory that a node may use, in bytes.
 type Budget int64
 
-// Default leaves a host's memory to its VMs: it is an eighth of the machine's up to usualDefault, a sixty-fourth beyond that,
+// Default leaves a host's memory to its VMs: it is an eighth of the machine's, up to what MostDisks call for,
 // and at most half of the cgroup's limit.
 func Default() Budget {
 	machine, _ := memlimit.FromSystem() // 0 if unknown
@@ -26,8 +26,7 @@ func Default() Budget {
 }
 
 func defaultFor(machine, group int64) Budget {
-	most := min(max(Budget(machine/64), usualDefault), ForDisks(MostDisks))
-	return max(min(max(Budget(machine/8), leastDefault), most, Budget(group/2)), Least)
+	return max(min(max(Budget(machine/8), leastDefault), ForDisks(MostDisks), Budget(group/2)), Least)
 }
 
 // Disks is how many disks the budget holds while all of them are busy. Decoded pieces use what idle disks leave.

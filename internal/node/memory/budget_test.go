@@ -13,8 +13,8 @@ func TestTheDefaultFollowsTheMachineAndTheCgroup(t *testing.T) {
 		want           Budget
 	}{
 		{16 * gib, math.MaxInt64, 2 * gib},
-		{128 * gib, math.MaxInt64, 4 * gib},
-		{384 * gib, math.MaxInt64, 6 * gib},
+		{48 * gib, math.MaxInt64, 6 * gib},
+		{128 * gib, math.MaxInt64, 8*gib + 64*mib},
 		{2048 * gib, math.MaxInt64, 8*gib + 64*mib},
 		{gib, math.MaxInt64, 256 * mib},
 		{512 * gib, gib, 512 * mib},
@@ -27,7 +27,7 @@ func TestTheDefaultFollowsTheMachineAndTheCgroup(t *testing.T) {
 }
 
 func TestTheDefaultHoldsALargeHostsGuests(t *testing.T) {
-	for machine, disks := range map[int64]int{32 * gib: 500, 512 * gib: 1000} {
+	for machine, disks := range map[int64]int{32 * gib: 500, 96 * gib: MostDisks} {
 		if got := defaultFor(machine, math.MaxInt64).Disks(); got < disks {
 			t.Errorf("a machine of %d GiB can have %d disks, want %d", machine/gib, got, disks)
 		}

@@ -1,8 +1,8 @@
 // Package memory divides a node's one memory budget, and says how much of it the machine can spare.
 //
 // "The machine" also means any cgroup, v1 or v2, that holds the node and had a limit when it started, if that is the fuller of the two.
-// An idle node looks once a second. The default budget is an eighth of the machine's memory, from 256 MiB to 4 GiB. On a machine of over
-// 256 GiB it is a sixty-fourth, up to 8 GiB. It is at most half of a cgroup's limit.
+// An idle node looks once a second. The default budget is an eighth of the machine's memory, from 256 MiB to about 8 GiB, and at most half of a
+// cgroup's limit. When the node asks what the machine can spare, it leaves out the pool of huge pages, which it can never have.
 //
 // The budget leaves out the kernel's memory for sockets and files, the pages of replies that a client has not read, and guests' memory
 // under vhost-user-blk.

@@ -1,10 +1,9 @@
 #!/usr/bin/env bash
 # N2620: tuning.md (the node gives up decoded pieces when the machine runs short of memory) and R19: a host of 512 GiB has set 488 aside as huge
-# pages for its guests, and has 22 of the other 24 free. The node takes that for a lasting shortage, and keeps 8 MiB of decoded pieces
-# whatever its --memory, with no warning. So it decodes a piece again for nearly every read.
-# Cause: measure (internal/node/memory/allocator.go) compares MemAvailable, which never counts that pool, with MemTotal, which does.
+# pages for its guests, and has 22 of the other 24 free. The node took that for a lasting shortage, and kept 8 MiB of decoded pieces
+# whatever its --memory, with no warning. So it decoded a piece again for nearly every read.
+# Cause: measure (internal/node/memory/allocator.go) compared MemAvailable, which never counts that pool, with MemTotal, which does.
 # The figures are in a made-up meminfo that only this script's processes see. CONTROL=1 has the same 24 GiB, and no pool.
-# Open bug.
 . "${LIB:?}/preamble.bash"
 name_origins $A; origin A; SIZE=96M pub rc1
 pool=$((CONTROL ? 0 : 488))
