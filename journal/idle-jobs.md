@@ -13,7 +13,7 @@ These are single runs of 200 jobs, on six cores of a very busy machine.
 |---|---|---|---|---|
 | 7247799c | 2,334 | 4,898 | 0.471 | 0.198 |
 | The node pushes | 1,933 | 4,718 | 0.127 | 0.051 |
-| That, and each process gives its garbage back after 2 s (SHED) | 1,992 | 4,753 | 0.152 | 0.069 |
+| That, and each process gives its garbage back after 2 s (ab8faf89) | 1,992 | 4,753 | 0.152 | 0.069 |
 
 **The node pushes.** `run` holds one request open, and the node writes a line each second: the disk if it has changed, and otherwise nothing. The empty
 line stays because a job must notice a node that is paused, which cannot say so. All followers share one wake-up of the node. A node of 0.6.0 answers the same request
