@@ -13,6 +13,9 @@
 // otherwise 0. A host that starts with an empty cache, while three quarters of its row are up and have pieces, has weight 0 until its
 // first storm ends or it has had pieces for 30 s. Package speed measures a host's link.
 //
+// A piece's key is the start of its name, by which it is also placed. In a site that holds nothing yet, a host routes by stripes instead.
+// A stripe is 32 pieces of a plan's order, or else 512 KiB of the image, so what a guest reads together takes one exchange at each hop.
+//
 // # Whom a fetch asks
 //
 // A fetch asks the piece's delegate. If that fails, it asks a host that has advertised the piece, then the alternate delegates, and

@@ -194,6 +194,13 @@ func (r read) fetchAll(ctx context.Context, missing []index.Entry) error {
 	case 1:
 		return r.fetch(ctx, missing[0])
 	}
+	if orderer, ok := r.pieces.(piece.Orderer); ok {
+		refs := make([]piece.Ref, min(len(missing), maxFetches))
+		for i := range refs {
+			refs[i] = missing[i].Striped()
+		}
+		defer orderer.Order(refs, r.need)()
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
@@ -222,7 +229,7 @@ func (r read) fetch(ctx context.Context, e index.Entry) error {
 	if cached {
 		return r.fill(e, loan)
 	}
-	stored, err := r.pieces.Get(ctx, e.Ref, r.need)
+	stored, err := r.pieces.Get(ctx, e.Striped(), r.need)
 	if err != nil {
 		return fmt.Errorf("fetch the piece at %d: %w", e.Offset, err)
 	}

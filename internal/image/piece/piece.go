@@ -8,6 +8,8 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+
+	"github.com/zeebo/xxh3"
 )
 
 const (
@@ -53,6 +55,16 @@ type Ref struct {
 	Name Name `json:"name"`
 	// Size is the stored length, or 0 if unknown. It only paces transfers.
 	Size uint32 `json:"size"`
+	// Stripe, unless it is 0, is shared by pieces that are read together, so that they can travel together. It is never stored.
+	Stripe uint32 `json:"-"`
+}
+
+// Route is the key that picks the hosts and the origin through which the piece comes.
+func (r Ref) Route() uint64 {
+	if r.Stripe == 0 {
+		return r.Name.Key()
+	}
+	return xxh3.Hash(binary.BigEndian.AppendUint32(make([]byte, 0, 4), r.Stripe))
 }
 
 // Urgency orders requests in every queue; lower values go first.
@@ -72,4 +84,10 @@ const (
 type Source interface {
 	// Get returns stored bytes that hash to ref.Name. They are shared: do not change them.
 	Get(ctx context.Context, ref Ref, need Need) ([]byte, error)
+}
+
+// Orderer is a Source that can ask for several pieces in one exchange.
+type Orderer interface {
+	// Order starts to fetch pieces that are about to be passed to Get, and never waits. They are wanted until end is called.
+	Order(refs []Ref, need Need) (end func())
 }

@@ -126,7 +126,7 @@ func (h *Host) start(ctx context.Context, b *Boot, image originclient.Image, gue
 			}
 		}
 	}
-	b.base = &meteredBase{pauses: b.pauses, Disk: imagedisk.New(waitedFor{h.Images.source, h.Images.calm}, h.Images.decoded, use.Index, touched)}
+	b.base = &meteredBase{pauses: b.pauses, Disk: imagedisk.New(waitedFor{h.Images.source, h.Images.calm, use.Prefetch}, h.Images.decoded, use.Index, touched)}
 	b.base.Guest.ID = guest
 	b.timer = bootTimer{attached: record.Since(), quiet: cmp.Or(h.Quiet, defaultQuiet)}
 	if b.timer.attached.After(b.since) { // the clock has gone back

@@ -110,12 +110,32 @@ func (s *Images) Unused() bool {
 // waitedFor is the swarm as a guest's disk sees it. Only reads that cannot be served at once call Get.
 type waitedFor struct {
 	Pieces
-	calm *prefetch.Calm
+	calm     *prefetch.Calm
+	prefetch *prefetch.Image // nil for a kept disk
+}
+
+func (s waitedFor) striped(ref piece.Ref) piece.Ref {
+	if s.prefetch == nil {
+		return ref
+	}
+	return s.prefetch.Striped(ref)
+}
+
+// Order changes refs.
+func (s waitedFor) Order(refs []piece.Ref, need piece.Need) (end func()) {
+	orderer, ok := s.Pieces.(piece.Orderer)
+	if !ok {
+		return func() {}
+	}
+	for i, ref := range refs {
+		refs[i] = s.striped(ref)
+	}
+	return orderer.Order(refs, need)
 }
 
 func (s waitedFor) Get(ctx context.Context, ref piece.Ref, need piece.Need) ([]byte, error) {
 	start := time.Now()
-	stored, err := s.Pieces.Get(ctx, ref, need)
+	stored, err := s.Pieces.Get(ctx, s.striped(ref), need)
 	s.calm.Waited(time.Since(start))
 	return stored, err
 }

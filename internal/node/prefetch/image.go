@@ -113,6 +113,16 @@ func (m *Image) Close() {
 	m.Swarm.Forget(m.tag)
 }
 
+// Striped gives a piece the stripe that the plan has for it, if any, so that every host asks for it the same way.
+func (m *Image) Striped(ref piece.Ref) piece.Ref {
+	if g := m.guide.Load(); g != nil {
+		if place, planned := g.places[ref.Name.Key()]; planned {
+			ref.Stripe = g.order[place].Stripe
+		}
+	}
+	return ref
+}
+
 // lead is how far, in stored bytes, prefetch may run ahead of a guest.
 func (m *Image) lead() int64 { return m.CacheLimit / 4 }
 

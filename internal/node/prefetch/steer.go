@@ -13,6 +13,9 @@ const (
 	steerWindow = 96 // the largest: about 2.4 MB stored, or 30 ms of a guest's reading
 )
 
+// stripePieces of a plan's order share a stripe. Such stripes are even, unlike those of index.Entry.
+const stripePieces = 32
+
 // guide is a plan arranged for look-up. It never changes.
 type guide struct {
 	order  []piece.Ref      // as guests are likely to read
@@ -25,6 +28,7 @@ func newGuide(plan *profile.Plan) *guide {
 	n := len(plan.Pieces)
 	g := &guide{order: make([]piece.Ref, n), isHot: make([]bool, n), places: make(map[uint64]int32, n), hot: make([]piece.Ref, len(plan.Hot))}
 	for place, planned := range plan.Pieces {
+		planned.Ref.Stripe = uint32(1+place/stripePieces) << 1
 		g.order[place], g.places[planned.Ref.Name.Key()] = planned.Ref, int32(place)
 	}
 	for i, place := range plan.Hot {

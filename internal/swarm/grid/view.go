@@ -42,6 +42,17 @@ func (v View) Position() int { return v.host }
 // Part returns the fraction of the keys whose first delegate has the given index in Row.
 func (v View) Part(position int) float64 { return float64(v.row.deal.held[position]) / slots }
 
+// SiteIsEmpty reports whether over three quarters of the site's hosts are Empty.
+func (v View) SiteIsEmpty() bool {
+	empty := 0
+	for _, m := range v.site.members {
+		if m.Stock == Empty {
+			empty++
+		}
+	}
+	return 4*empty > 3*len(v.site.members)
+}
+
 // Lags reports whether a host of this row with that speed has less than a full share.
 func (v View) Lags(mbit int) bool { return weigh(mbit, v.row.mbit) < fullWeight }
 

@@ -88,7 +88,7 @@ func (s *Scheduler) Prefetch(tag uint64, refs []piece.Ref, urgency piece.Urgency
 		}
 		if s.backlog.queued < maxBacklog && !s.world.Has(ref.Name) {
 			s.backlog.serial++
-			s.enqueue(wish{ref: ref, tag: tag, serial: s.backlog.serial, at: s.now}, urgency)
+			s.enqueue(wish{ref: s.routed(ref, urgency), tag: tag, serial: s.backlog.serial, at: s.now}, urgency)
 		}
 	}
 	s.pump()
@@ -105,7 +105,7 @@ func (s *Scheduler) Forget(tag uint64) {
 }
 
 func (s *Scheduler) enqueue(w wish, urgency piece.Urgency) {
-	l := s.backlog.lanes[s.view.Delegate(w.ref.Name.Key())]
+	l := s.backlog.lanes[s.view.Delegate(w.ref.Route())]
 	l.queues[urgency] = append(l.queues[urgency], w)
 	s.backlog.queued++
 }
@@ -172,10 +172,12 @@ func (s *Scheduler) starved() bool { return s.slack >= prompt }
 // start takes wishes from the head of a queue. Needless ones go even if there is no room.
 func (s *Scheduler) start(l *lane, urgency piece.Urgency, window int) {
 	queue := &l.queues[urgency]
+	var begun uint32 // a stripe leaves whole, whatever the window
 	for len(*queue) > 0 && (urgency < piece.Idle || s.now >= s.backlog.idleAt) {
 		ref, tag, needless := (*queue)[0].ref, (*queue)[0].tag, s.needless(&(*queue)[0])
 		speculative := tag&piece.Speculative != 0
-		if !needless && (l.inFlight >= window || speculative && l.speculative >= l.partOf(s.speculationWindow())) {
+		full := l.inFlight >= window || speculative && l.speculative >= l.partOf(s.speculationWindow())
+		if !needless && full && (begun == 0 || ref.Stripe != begun) {
 			break
 		}
 		*queue = (*queue)[1:]
@@ -183,6 +185,7 @@ func (s *Scheduler) start(l *lane, urgency piece.Urgency, window int) {
 		if needless {
 			continue
 		}
+		begun = ref.Stripe
 		f := s.fetchFor(ref, urgency, 0)
 		if f.lane == nil {
 			f.lane, f.speculative = l, speculative

@@ -65,7 +65,7 @@ func (s *Scheduler) choose(f *fetch) (*peer, wire.Mode) {
 	if p, mode := s.shortCut(f); p != nil {
 		return p, mode
 	}
-	key := f.ref.Name.Key()
+	key := f.ref.Route()
 	if delegate := s.view.Row()[s.view.Delegate(key)].Addr; len(f.route) > 0 && f.route[0] == delegate {
 		if p := s.peer(delegate); s.worthAsking(f, p) {
 			return p, wire.Routed

@@ -71,6 +71,7 @@ func (fl *flow) enqueue(t turn) {
 // can deliver, until Abandon, or until the reader is dismissed.
 func (s *Scheduler) Want(ref piece.Ref, need Need, r Reader) {
 	s.begin()
+	ref = s.routed(ref, need.Urgency)
 	if need.Urgency == piece.Idle {
 		s.wantIdly(ref, r)
 		return

@@ -16,7 +16,7 @@ func (s *Scheduler) nextRoot(f *fetch) *peer {
 	if f.rank != grid.Root || len(f.tried) > 0 {
 		return nil
 	}
-	if addr := s.view.NextRoot(f.ref.Name.Key()); s.rootCredit >= lookCost && addr != "" && addr != s.config.Self {
+	if addr := s.view.NextRoot(f.ref.Route()); s.rootCredit >= lookCost && addr != "" && addr != s.config.Self {
 		s.rootCredit -= lookCost
 		return s.firstWorthAsking(f, []string{addr})
 	}

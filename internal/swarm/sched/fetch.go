@@ -70,7 +70,7 @@ func (s *Scheduler) fetchFor(ref piece.Ref, urgency piece.Urgency, guest wire.Gu
 	if f == nil {
 		f = &fetch{ref: ref, urgency: queued, position: len(s.active), started: s.now}
 		f.asks, f.tried, f.readers = f.inline.asks[:0], f.inline.tried[:0], f.inline.readers[:0]
-		f.rank, f.route = s.view.Route(f.inline.route[:0], ref.Name.Key())
+		f.rank, f.route = s.view.Route(f.inline.route[:0], ref.Route())
 		s.fetches[ref.Name], s.active = f, append(s.active, f)
 	}
 	s.promote(f, urgency, guest)
@@ -118,7 +118,8 @@ func (s *Scheduler) ask(f *fetch, p *peer, mode wire.Mode) {
 	}
 	f.asks, f.tried = append(f.asks, ask{peer: p, at: s.now, mode: mode, rank: rank}), append(f.tried, p)
 	s.send(p, wire.Message{
-		Kind: wire.Ask, Name: f.ref.Name, Size: f.ref.Size, Urgency: f.urgency, Guest: f.guest, Mode: mode, Rank: rank, Time: waited,
+		Kind: wire.Ask, Name: f.ref.Name, Size: f.ref.Size, Stripe: f.ref.Stripe,
+		Urgency: f.urgency, Guest: f.guest, Mode: mode, Rank: rank, Time: waited,
 	})
 }
 
@@ -160,6 +161,7 @@ func (s *Scheduler) arrived(p *peer, m *wire.Message) {
 		f.dropAsk(p)
 	}
 	s.creditRoot(f, p)
+	s.placing = s.placing || f.urgency == piece.Idle
 	s.world.Keep(m.Name, m.Data, s.reason(f), len(f.readers)+len(f.waiters) > 0)
 	for _, r := range f.readers {
 		r.Deliver(m.Data, forOrigin)
@@ -205,7 +207,7 @@ func (s *Scheduler) timed(f *fetch, a ask, m *wire.Message) {
 
 func (s *Scheduler) reason(f *fetch) Reason {
 	switch {
-	case s.view.Delegate(f.ref.Name.Key()) == s.view.Position():
+	case s.view.Delegate(f.ref.Route()) == s.view.Position():
 		return Share
 	case len(f.readers) > 0 || f.lane != nil:
 		return Wanted

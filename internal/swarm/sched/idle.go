@@ -58,6 +58,6 @@ func (s *Scheduler) wantIdly(ref piece.Ref, r Reader) {
 	if f.lane == nil {
 		s.backlog.serial++
 		s.enqueue(wish{ref: ref, serial: s.backlog.serial, at: s.now, awaited: true}, piece.Idle)
-		s.refill(s.backlog.lanes[s.view.Delegate(ref.Name.Key())])
+		s.refill(s.backlog.lanes[s.view.Delegate(ref.Route())])
 	}
 }

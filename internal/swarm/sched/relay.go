@@ -104,7 +104,7 @@ func (s *Scheduler) mayWait(m *wire.Message) bool {
 		return f.rank < m.Rank
 	default:
 		var buf [16]string
-		rank, _ := s.view.Route(buf[:0], m.Name.Key())
+		rank, _ := s.view.Route(buf[:0], m.Ref().Route())
 		return rank < m.Rank
 	}
 }

@@ -46,7 +46,8 @@ func roster(addrs ...string) *grid.Grid {
 	var members []grid.Member
 	for _, addr := range addrs {
 		addr, down := strings.CutSuffix(addr, ":down")
-		members = append(members, grid.Member{Addr: addr, Rack: addr[:1], Down: down})
+		addr, stock, _ := strings.Cut(addr, ":")
+		members = append(members, grid.Member{Addr: addr, Rack: addr[:1], Down: down, Stock: grid.Stock(stock)})
 	}
 	return grid.New(members)
 }
@@ -199,7 +200,7 @@ func (s *stage) hear(a *actor, what string, refs []piece.Ref, st step) error {
 	}
 	for _, ref := range refs {
 		m := wire.Message{
-			Kind: kinds[what], Name: ref.Name, Size: ref.Size, Keys: []uint64{ref.Name.Key()},
+			Kind: kinds[what], Name: ref.Name, Size: ref.Size, Stripe: ref.Stripe, Keys: []uint64{ref.Name.Key()},
 			Urgency: piece.Urgency(st.choice(urgencies)), Mode: wire.Mode(st.choice(modes)),
 			Guest: wire.Guest(st.number("guest", 0)), Rank: grid.Rank(st.number("rank", 255)),
 		}
@@ -221,7 +222,7 @@ func (s *stage) define(name string, st step) error {
 	origin := slices.Index([]string{"o1", "o2"}, cmp.Or(st.options["origin"], "o1"))
 	count := st.number("count", 1)
 	for key := uint64(1); key < 1e6; key++ {
-		ref := piece.Ref{Size: uint32(st.number("kib", 32)) << 10}
+		ref := piece.Ref{Size: uint32(st.number("kib", 32)) << 10, Stripe: uint32(st.number("stripe", 0))}
 		binary.BigEndian.PutUint64(ref.Name[:], key)
 		if _, got := s.sched.view.Route(nil, key); grid.Origin(key, 2) != origin || !slices.Equal(got, route) || s.names[ref.Name] != "" {
 			continue

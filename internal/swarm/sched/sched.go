@@ -73,6 +73,8 @@ type Scheduler struct {
 
 	counterparts []string
 	rootCredit   int
+	emptySite    bool // see routed
+	placing      bool // an Idle piece has arrived
 
 	now        time.Duration // of the event in hand
 	nextTick   time.Duration
@@ -148,7 +150,7 @@ func (s *Scheduler) SetSelf(addr string) { s.config.Self = addr }
 func (s *Scheduler) SetGrid(g *grid.Grid) {
 	s.begin()
 	s.view = g.View(s.config.Self)
-	s.counterparts = s.view.Counterparts()
+	s.counterparts, s.emptySite = s.view.Counterparts(), s.view.SiteIsEmpty()
 	s.linkNeighbours()
 	s.arrangeLanes()
 	s.pump()

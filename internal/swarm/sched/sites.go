@@ -35,5 +35,5 @@ func (s *Scheduler) nthOrigin(f *fetch, n int) *peer {
 	} else if near > 0 {
 		origins, n = origins[near:], n-near
 	}
-	return origins[(grid.Origin(f.ref.Name.Key(), len(origins))+n)%len(origins)]
+	return origins[(grid.Origin(f.ref.Route(), len(origins))+n)%len(origins)]
 }

@@ -24,6 +24,9 @@ var be = binary.BigEndian
 
 // Append encodes m without m.Data, which the caller sends right after it.
 func Append(buf []byte, m *Message) []byte {
+	if m.Stripe != 0 {
+		buf = Append(buf, &Message{Kind: stripe, Guest: Guest(m.Stripe)})
+	}
 	buf = append(buf, byte(m.Kind), byte(m.Urgency), byte(m.Mode), byte(m.Rank))
 	if m.Kind == Piece {
 		buf = be.AppendUint32(buf, micros(m.Origin))
@@ -55,6 +58,16 @@ type Decoder struct {
 
 // Read decodes the next frame into m. Its slices are the caller's own.
 func (d *Decoder) Read(m *Message) error {
+	err := d.readFrame(m)
+	if err == nil && m.Kind == stripe {
+		number := uint32(m.Guest)
+		err = d.readFrame(m)
+		m.Stripe = number
+	}
+	return err
+}
+
+func (d *Decoder) readFrame(m *Message) error {
 	h := d.header[:]
 	if _, err := io.ReadFull(d.From, h); err != nil {
 		return err

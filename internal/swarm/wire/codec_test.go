@@ -18,6 +18,7 @@ var samples = []Message{
 	{Kind: Piece, Name: piece.Name{2}, Data: []byte("bytes"), Time: time.Second, Origin: time.Millisecond},
 	{Kind: Have, Keys: []uint64{1, 1 << 63}},
 	{Kind: Pong},
+	{Kind: Ask, Name: piece.Name{3}, Guest: 4, Stripe: 1<<31 + 7},
 }
 
 func encode(m *Message) []byte { return append(Append(nil, m), m.Data...) }

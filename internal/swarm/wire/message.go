@@ -20,7 +20,7 @@ type Kind uint8
 // Messages from the caller, then from the server.
 const (
 	Hello     Kind = iota + 1 // Size (the version), Site, Addr (the caller's); the server answers in kind, with any host ID as Addr
-	Ask                       // Name, Size, Urgency, Guest, Mode, Rank, Time (waited so far, if this asks an origin for a second copy)
+	Ask                       // Name, Size, Stripe, Urgency, Guest, Mode, Rank, Time (waited so far, if this asks an origin for a second copy)
 	Promote                   // Name, Urgency, Guest: an open request became more urgent
 	Cancel                    // Name
 	Complain                  // Name: the bytes sent for it were wrong
@@ -32,7 +32,7 @@ const (
 	Refuse // Name, Addr (a host that may hold it, if any), Time (an origin's queue, if it puts a second copy off)
 	Pong   // Size: how many of the link's requests wait for its own sources; Time: an origin's queue, or the age of a host's way, which has Rank hops
 	Have   // Keys: verified and synced here
-	_      // a hint that older hosts send, which is ignored
+	stripe // from a caller, Guest is the Stripe of the Ask that follows; 0.6.0 ignores it, and so routes that piece by its name
 	Mark   // ends a batch of pieces, and is answered by Got
 )
 
@@ -69,6 +69,7 @@ type Message struct {
 	Rank    grid.Rank
 	Guest   Guest
 	Size    uint32
+	Stripe  uint32
 	Time    time.Duration
 	Origin  time.Duration // the part of Time that went on waiting for an origin
 	Name    piece.Name
@@ -79,4 +80,4 @@ type Message struct {
 }
 
 // Ref is the piece that the message is about.
-func (m *Message) Ref() piece.Ref { return piece.Ref{Name: m.Name, Size: m.Size} }
+func (m *Message) Ref() piece.Ref { return piece.Ref{Name: m.Name, Size: m.Size, Stripe: m.Stripe} }

@@ -1,0 +1,13 @@
+package sched
+
+import "swarmboot/internal/image/piece"
+
+// routed returns one of this host's own pieces as it is to be routed. A stripe's pieces cost each hop one exchange, where their names
+// would scatter them over the row. But names decide where pieces are placed, so stripes count only while nothing is.
+// A host relays a piece by the stripe that it is given, so hosts that disagree only fetch some pieces twice. See journal/stripes.md.
+func (s *Scheduler) routed(ref piece.Ref, urgency piece.Urgency) piece.Ref {
+	if !s.emptySite || s.placing || urgency == piece.Idle {
+		ref.Stripe = 0
+	}
+	return ref
+}
