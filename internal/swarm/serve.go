@@ -36,7 +36,7 @@ type handler struct{ *Swarm }
 func (handler) Opened(*link.Client) {}
 
 func (h handler) Received(c *link.Client, m *wire.Message) {
-	h.locked(func() { h.sched.Requested(c, m) })
+	h.lockedIn(c.Round(), func() { h.sched.Requested(c, m) })
 }
 
 func (h handler) Closed(c *link.Client) { h.locked(func() { h.sched.ClientGone(c) }) }

@@ -6,7 +6,6 @@ import (
 	"net"
 	"sync/atomic"
 
-	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/gate"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/swarm/wire"
@@ -26,7 +25,7 @@ type Caller struct {
 // NewCaller returns a caller that keeps what it is given to send until Run has connected.
 func NewCaller() *Caller { return &Caller{out: newOutbox()} }
 
-// NewCaller returns a caller whose urgent messages the courier writes.
+// NewCaller returns a caller whose messages the courier writes.
 func (c *Courier) NewCaller(toOrigin bool) *Caller {
 	caller := NewCaller()
 	caller.courier = c
@@ -36,12 +35,15 @@ func (c *Courier) NewCaller(toOrigin bool) *Caller {
 	return caller
 }
 
-// Send queues a copy of a message. It never blocks. Prefetch leaves together with whatever the arriving pieces cause.
+// Round is as for a Client. Only the function that receives the link's messages may call it.
+func (c *Caller) Round() *Round { return c.exchange.Load().Round() }
+
+// Send queues a copy of a message. It never blocks.
 func (c *Caller) Send(m *wire.Message) {
 	if !c.out.put(m) {
 		return
 	}
-	if m.Kind == wire.Got || m.Urgency != piece.Demand {
+	if m.Kind == wire.Got {
 		c.out.wake()
 	} else if e := c.exchange.Load(); e == nil || !c.courier.takes(e) {
 		c.out.wakeWriter() // the reader may have many pieces to check first
@@ -80,6 +82,7 @@ func (c *Caller) RunOn(ctx context.Context, self string, raw net.Conn, ring *key
 	e := newExchange(conn, c.out)
 	c.exchange.Store(e)
 	receive(hello)
+	e.others.Deliver()
 	return e.run(func(m *wire.Message) {
 		c.out.received(m)
 		if m.Kind == wire.Mark {

@@ -1,8 +1,11 @@
 package link
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
-// Courier lets the goroutine that queues an urgent message write it too, once it has let go of its own locks.
+// Courier lets the goroutine that queues a message write it too, once it has let go of its own locks.
 // Waking the link's writer would cost more than the write. A nil Courier leaves everything to the writers.
 type Courier struct {
 	mu   sync.Mutex // guards the rest
@@ -17,24 +20,29 @@ func (c *Courier) Collect() {
 	c.open = true
 }
 
-// Finish ends the round. Its result must be delivered, and is appended to round.
-func (c *Courier) Finish(round Round) Round {
+// Finish ends the round, and adds its links to one that must be delivered.
+func (c *Courier) Finish(round *Round) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	round = append(round, c.due...)
+	for _, e := range c.due {
+		if !slices.Contains(*round, e) {
+			*round = append(*round, e)
+		}
+	}
 	clear(c.due)
 	c.open, c.due = false, c.due[:0]
-	return round
 }
 
-// Round is the links that have something urgent to write.
+// Round is the links that have something to write.
 type Round []*exchange
 
-// Deliver never waits for a socket or a disk. It must follow the release of the caller's locks.
-func (r Round) Deliver() {
-	for _, e := range r {
+// Deliver empties the round. It never waits for a socket or a disk, and must follow the release of the caller's locks.
+func (r *Round) Deliver() {
+	for _, e := range *r {
 		e.writeNow()
 	}
+	clear(*r)
+	*r = (*r)[:0]
 }
 
 // takes reports whether a round will write for e.

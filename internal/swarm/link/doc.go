@@ -11,7 +11,7 @@
 //
 // A running link has two goroutines. The reader handles all that has arrived, and then writes the answers itself, as far as the kernel
 // takes them at once. The writer takes the rest, and is the only one that waits for the socket. A Courier lets a third goroutine, which has
-// queued an urgent message, write it in the same way as the reader.
+// queued a message, write it in the same way as the reader. If that is another link's reader, it first handles all that has arrived.
 //
 // # Invariants
 //

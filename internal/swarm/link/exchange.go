@@ -22,6 +22,7 @@ type exchange struct {
 
 	writing sync.Mutex // held for a batch, so that its messages are not mixed with another's
 	frames  []byte     // scratch space, for whoever holds writing
+	others  Round      // the reader's: what its messages have given other links to write
 	unread  int        // the reader's: what is left of maxHold, or 0 while it does not hold the outbox
 }
 
@@ -65,15 +66,20 @@ func (e *exchange) run(receive func(*wire.Message)) error {
 			e.answer() // an ack is timed, so it cannot wait
 		}
 	}
+	e.others.Deliver()
 	close(readEnded)
 	e.socket().Close()
 	<-writeEnded
 	return err
 }
 
+// Round is for the link's reader, which delivers it once it has handled all that has arrived. So what arrives together is passed on together.
+func (e *exchange) Round() *Round { return &e.others }
+
 // answer is the reader's turn to write.
 func (e *exchange) answer() {
 	e.unread = 0
+	e.others.Deliver()
 	if e.out.hold(false) {
 		e.writeNow()
 	}

@@ -201,7 +201,7 @@ func (c *Client) Upload(ref piece.Ref, urgency piece.Urgency, guest wire.Guest, 
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	// A piece that is asked for just now is written by the link's reader, with the others that it finds.
-	c.carried = urgency == piece.Demand && data != nil && s.courier.takes(c.exchange)
+	c.carried = data != nil && s.courier.takes(c.exchange)
 	c.push(sendqueue.Item{Ref: ref, Urgency: urgency, Guest: guest, Data: data, Asked: s.now() - ago, Origin: forOrigin})
 	c.carried = false
 }
