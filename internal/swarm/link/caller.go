@@ -74,12 +74,12 @@ func (c *Caller) RunOn(ctx context.Context, self string, raw net.Conn, ring *key
 	c.socket.Store(socket)
 	defer context.AfterFunc(ctx, func() { raw.Close() })()
 	conn, watch := clientOn(socket, config), ring.Watcher()
-	hello, err := greet(conn, self, c.Site)
+	hello, stream, err := greet(conn, wire.Message{Addr: self, Site: c.Site, Records: true})
 	if err != nil {
 		return err
 	}
 	watch(conn)
-	e := newExchange(conn, c.out)
+	e := newExchange(conn, stream, c.out)
 	c.exchange.Store(e)
 	receive(hello)
 	e.others.Deliver()
