@@ -391,7 +391,7 @@ func TestAHostFetchesChangesDuringAPublishAndIsUnharmedIfThatIsAbandoned(t *test
 	})
 }
 
-func TestHostsThatHaveBootedNothingFetchOneCopyOfAnUploadBetweenThem(t *testing.T) {
+func TestHostsThatHaveBootedNothingFillThemselvesWithOneCopyOfAFirstUpload(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		f := newFarm(t)
 		hosts := f.racks()
@@ -405,11 +405,14 @@ func TestHostsThatHaveBootedNothingFetchOneCopyOfAnUploadBetweenThem(t *testing.
 		defer st.Close()
 		record := must.Get(st.Image("new"))
 		for _, e := range must.Get(index.New(st, record.Digest, record.Size).Lookup(t.Context(), piece.Need{}, nil, 0, record.Size)) {
-			eventually(t, "only its root holds a piece", func() bool {
-				return !slices.ContainsFunc(hosts, func(h *host) bool { return h.node.swarm.Has(e.Ref.Name) != h.node.swarm.IsRoot(e.Ref.Name.Key()) })
+			eventually(t, "every host holds a piece", func() bool {
+				return !slices.ContainsFunc(hosts, func(h *host) bool { return !h.node.swarm.Has(e.Ref.Name) })
 			})
 		}
 		before := f.origin.Stats().Bytes
+		if before > int64(len(image))*11/10 {
+			t.Errorf("the origin sent %d bytes of an image of %d", before, len(image))
+		}
 		f.expect(hosts[0].attach("vm", "new"), image)
 		if sent := f.origin.Stats().Bytes - before; sent > int64(len(image))/4 {
 			t.Errorf("the origin sent %d bytes for a guest that read %d", sent, len(image))

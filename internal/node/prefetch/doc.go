@@ -44,7 +44,8 @@
 //   - Each host takes the new pieces that lie beside what its guests have read.
 //   - A host that holds its share of the last release, or all of it, takes as much of the new one.
 //   - Every host takes the new pieces for which it is the root, so that the farm has one copy of them. If it has booted nothing, it
-//     also takes such old pieces near them. A quarter of this waits for the upload to end.
+//     also takes such old pieces near them.
+//   - A host that has booted nothing takes its share of a first image, and as much of the rest as the third step of placement would.
 //
 // # Warming
 //

@@ -35,12 +35,14 @@ func newPass(c *PlacerConfig, batches *atomic.Int64) *pass {
 	return &pass{
 		PlacerConfig: c, counted: map[uint64]struct{}{}, batches: batches,
 		// The cache evicts up to a sixteenth at a time, and its files have tables, so it never holds all that there is room for.
-		shareRoom: min(c.CacheLimit/4, room*7/8),
-		// The last quarter is for the next release's changes, and for what guests read of other images.
-		fillRoom:    min(room*3/4, c.FillLimit),
+		shareRoom:   min(c.CacheLimit/4, room*7/8),
+		fillRoom:    c.fillRoom(),
 		sharePieces: pieces / 8 * 7, fillPieces: pieces / 4 * 3,
 	}
 }
+
+// fillRoom leaves the cache's last quarter for the next release's changes, and for what guests read of other images.
+func (c *PlacerConfig) fillRoom() int64 { return min(c.Swarm.CacheRoom()*3/4, c.FillLimit) }
 
 // survey is what a walk of an image has found.
 type survey struct {

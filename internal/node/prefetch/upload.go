@@ -21,12 +21,8 @@ const (
 	leafLife = 30 * time.Second
 	// maxUploads is how many an origin takes at once.
 	maxUploads = 16
-	// Origins pass an upload on to each other. With a whole copy for the hosts, they would send as much as they receive, and slow an upload
-	// that fills their links. So roots put off one in every putOffEvery pieces until no leaf has been read for uploadPause.
-	putOffEvery = 4
-	uploadPause = time.Second
-	// rootSpread is the time over which roots ask for a leaf's pieces. All at once, they would fill the origins' links and stall the relay.
-	rootSpread = 500 * time.Millisecond
+	// A first image brings over firstImageRatio pieces for each that the origins have. A next release brings about one for every 20.
+	firstImageRatio = 9
 )
 
 // Leaf is an index page of a release that is still being published.
@@ -48,8 +44,7 @@ type upload struct {
 	// These count the older pieces that the host holds, less those that it lacks: in its share, and outside it.
 	shareHeld, restHeld int
 	shareRoom, restRoom int64
-	putOff              []piece.Ref
-	paused              *time.Timer // queues putOff
+	brought, older      int // the pieces of its leaves that it brings, and the others
 }
 
 // uploads are the latest that a host has heard of.
@@ -57,8 +52,9 @@ type uploads struct {
 	bulk, idle chan Leaf // each has its own readers, since idle leaves wait out a storm
 	hotTag     uint64    // marks the queued pieces that guests will probably read
 
-	mu     sync.Mutex // guards latest, and each upload; never held with Placer.mu
-	latest []*upload
+	mu         sync.Mutex // guards the rest, and each upload; never held with Placer.mu
+	latest     []*upload
+	firstTaken int64 // of first images, beyond the host's share
 }
 
 // Hear has the placer start on a part of a release ahead of its name. It never waits.
@@ -91,23 +87,8 @@ func (p *Placer) uploadOf(id string) *upload {
 	}
 	// The upload may be abandoned, and its size is unknown. If an image fits the cache, a sixteenth is twice a usual release's changes.
 	u := &upload{id: id, leaves: map[uint64]bool{}, shareRoom: p.CacheLimit / 4, restRoom: p.CacheLimit / 16}
-	u.paused = time.AfterFunc(uploadPause, func() { p.queuePutOff(u) })
 	all.latest = append(all.latest[max(0, len(all.latest)+1-maxUploads):], u)
 	return u
-}
-
-func (p *Placer) queuePutOff(u *upload) {
-	p.uploads.mu.Lock()
-	refs := u.putOff
-	u.putOff = nil
-	p.uploads.mu.Unlock()
-	p.Swarm.Prefetch(0, refs, piece.Idle)
-}
-
-func (p *Placer) queueAfter(delay time.Duration, refs []piece.Ref) {
-	if len(refs) > 0 {
-		time.AfterFunc(delay, func() { p.Swarm.Prefetch(0, refs, piece.Idle) })
-	}
 }
 
 func (p *Placer) followUploads(ctx context.Context, leaves <-chan Leaf, urgency piece.Urgency) {
@@ -154,23 +135,27 @@ func (p *Placer) awaitTurn(ctx context.Context, urgency piece.Urgency) error {
 
 // standing is what a host does with images, which decides what it wants of an upload.
 type standing struct {
-	share  grid.Share
-	inUse  bool // it has booted or warmed some image
-	places bool // it keeps its share of one
-	fills  bool // it keeps one whole
+	share    grid.Share
+	inUse    bool  // it has booted or warmed some image
+	places   bool  // it keeps its share of one
+	fills    bool  // it keeps one whole
+	fillRoom int64 // for whole images
 }
 
 func (p *Placer) standing() standing {
-	inUse := p.InUse()
+	inUse, fillRoom := p.InUse(), p.fillRoom()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return standing{p.share, inUse, len(p.placings) > 0, slices.ContainsFunc(p.placings, func(g *placing) bool { return g.fits })}
+	return standing{p.share, inUse, len(p.placings) > 0, slices.ContainsFunc(p.placings, func(g *placing) bool { return g.fits }), fillRoom}
 }
 
 // choose returns the pieces of a leaf to fetch, as far as the upload's room goes. They begin with hot, which are the likely ones.
 //
 // A host takes as much of a release as it holds of the last one: all of it, or its share. Any host takes the new pieces for which it is
 // the root, so the farm fetches one copy of each upload. An unused host has missed the earlier uploads, and takes such old pieces too.
+//
+// A first image takes long to upload, and an unused host has nothing else to do or to keep meanwhile.
+// So that host takes its share, and as much of the rest as it would fill itself with.
 func (p *Placer) choose(leaf Leaf, refs, likely []piece.Ref, host standing) (hot, all []piece.Ref) {
 	p.uploads.mu.Lock()
 	defer p.uploads.mu.Unlock()
@@ -192,22 +177,20 @@ func (p *Placer) choose(leaf Leaf, refs, likely []piece.Ref, host standing) (hot
 	p.weigh(u, leaf, refs, host.share)
 	wantsShare := leaf.Ordered || host.places && u.shareHeld > 0
 	wantsNew := host.fills && u.restHeld > 0
+	first := !host.inUse && u.brought > firstImageRatio*u.older
+	wantsShare = wantsShare || first
 	for i, ref := range refs {
 		key, isNew := ref.Name.Key(), leaf.IsNew(i)
 		inShare := host.share.Holds(key)
 		asRoot := inShare && (isNew || !host.inUse) && p.IsRoot(key)
 		switch {
-		case wantsNew && isNew, wantsShare && inShare:
+		case wantsNew && isNew, wantsShare && inShare, asRoot:
 			take(ref, &all)
-		case asRoot && i%putOffEvery != 0:
-			var one []piece.Ref
-			take(ref, &one)
-			p.queueAfter(rootSpread*time.Duration(i)/time.Duration(len(refs)), one)
-		case asRoot:
-			take(ref, &u.putOff)
+		case first && isNew && !taken[ref.Name] && p.uploads.firstTaken+int64(ref.Size) <= host.fillRoom && !p.Swarm.Has(ref.Name):
+			taken[ref.Name], all = true, append(all, ref)
+			p.uploads.firstTaken += int64(ref.Size)
 		}
 	}
-	u.paused.Reset(uploadPause)
 	return hot, all
 }
 
@@ -220,10 +203,13 @@ func (p *Placer) weigh(u *upload, leaf Leaf, refs []piece.Ref, share grid.Share)
 		}
 		switch {
 		case leaf.IsNew(i):
+			u.brought++
 		case p.Swarm.Has(ref.Name):
 			*held++
+			u.older++
 		default:
 			*held--
+			u.older++
 		}
 	}
 }

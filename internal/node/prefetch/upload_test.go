@@ -3,7 +3,6 @@ package prefetch
 import (
 	"context"
 	"slices"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,16 +21,19 @@ func isNew(n int) bool { return n < changedPieces || n >= allNewFrom }
 func (f *fixture) inShare(n int) bool { return third.Holds(f.entries[n].Ref.Name.Key()) }
 func (f *fixture) isRoot(n int) bool  { return f.inShare(n) && isRoot(f.entries[n].Ref.Name.Key()) }
 
-// upload has a host hear of each leaf, once from each origin. It holds the old pieces that held picks, unless that is nil.
-// It returns how many pieces were queued as idle work before the upload had ended.
-func (f *fixture) upload(p *Placer, ordered bool, held func(*fixture, int) bool) (meanwhile int) {
-	var leaves []piece.Ref
+func (f *fixture) leaves() (leaves []piece.Ref) {
 	must.Pass(f, f.config.Index.Walk(f.Context(), piece.Demand, func(page piece.Ref, _, _ int64) error {
 		if index.LeafRefs(f.pieces[page.Name]) != nil {
 			leaves = append(leaves, page)
 		}
 		return nil
 	}, nil))
+	return leaves
+}
+
+// upload has a host hear of each leaf, once from each origin. It holds the old pieces that held picks, unless that is nil.
+func (f *fixture) upload(p *Placer, ordered bool, held func(*fixture, int) bool) {
+	leaves := f.leaves()
 	f.mu.Lock()
 	for n, e := range f.entries {
 		f.held[e.Ref.Name] = !isNew(n) && held != nil && held(f, n)
@@ -42,15 +44,9 @@ func (f *fixture) upload(p *Placer, ordered bool, held func(*fixture, int) bool)
 		for range 2 {
 			p.Hear(Leaf{Upload: "u", Page: page, IsNew: func(i int) bool { return isNew(first + i) }, AnyOld: first < allNewFrom, Ordered: ordered})
 		}
-		time.Sleep(uploadPause / 2)
+		time.Sleep(time.Second)
 	}
 	synctest.Wait()
-	f.mu.Lock()
-	meanwhile = len(f.queued[piece.Idle])
-	f.mu.Unlock()
-	time.Sleep(uploadPause)
-	synctest.Wait()
-	return meanwhile
 }
 
 func TestWhatAHostFetchesOfAnUpload(t *testing.T) {
@@ -117,32 +113,22 @@ func TestAnUploadsLikelyPiecesGoAheadOfIdleWorkUnlessThatIsCapped(t *testing.T) 
 	}
 }
 
-func TestARootLeavesPartOfItsShareUntilTheUploadPauses(t *testing.T) {
-	scenario(t, func(f *fixture) {
-		p, _ := f.placer(third)
-		meanwhile := f.upload(p, false, nil)
-		if all := len(f.order()); meanwhile < all*2/3 || meanwhile > all*5/6 {
-			f.Errorf("it asked for %d of %d pieces during the upload", meanwhile, all)
-		}
-	})
-}
-
-func TestARootSpreadsItsShareOfALeafOverTime(t *testing.T) {
-	scenario(t, func(f *fixture) {
-		p, _ := f.placer(third)
-		var uploading sync.WaitGroup
-		defer uploading.Wait()
-		uploading.Go(func() { f.upload(p, false, nil) })
-		askedAfter := func(pause time.Duration) int {
-			time.Sleep(pause)
-			f.mu.Lock()
-			defer f.mu.Unlock()
-			return len(f.queued[piece.Idle])
-		}
-		if soon, later := askedAfter(rootSpread/4), askedAfter(rootSpread*2/3); soon == 0 || soon >= later {
-			f.Errorf("it asked for %d pieces of the first leaf at once, and for %d in all", soon, later)
-		}
-	})
+func TestAnUnusedHostTakesItsShareOfAFirstImageAndAsMuchMoreAsItWouldFill(t *testing.T) {
+	for limit, want := range map[int64]int{0: 0, 200 * storedEach: 200, imageCount * storedEach: imageCount} {
+		scenario(t, func(f *fixture) {
+			p, _ := f.placer(third, func(c *PlacerConfig) { c.InUse, c.FillLimit = func() bool { return false }, limit })
+			for _, page := range f.leaves() {
+				p.Hear(Leaf{Upload: "u", Page: page, IsNew: func(int) bool { return true }})
+			}
+			synctest.Wait()
+			got := f.order()
+			rest := slices.DeleteFunc(slices.Clone(got), f.inShare)
+			others := slices.DeleteFunc(count(0, imageCount), f.inShare)
+			if len(got)-len(rest) != imageCount-len(others) || len(rest) != min(want, len(others)) {
+				f.Errorf("with room for %d pieces, it asked for %d of its share and %d others", want, len(got)-len(rest), len(rest))
+			}
+		})
+	}
 }
 
 func TestNothingOfAnUploadIsFetchedByAHostThatBootsInAStorm(t *testing.T) {
