@@ -28,7 +28,8 @@ const longestHold = 2 * time.Minute
 type Calm struct {
 	onChange func(sched.Yield, bool)
 
-	mu          sync.Mutex // guards the next three; taken after telling
+	mu          sync.Mutex    // guards the next four; taken after telling
+	placed      chan struct{} // nil unless the farm is placing shares; closed when it has
 	paidAt      time.Time
 	busy, storm bool
 
@@ -147,11 +148,36 @@ func (c *Calm) Wait(ctx context.Context) error {
 	c.telling.Lock()
 	begins := c.begins
 	c.telling.Unlock()
-	if begins != nil {
+	return awaitClosed(ctx, begins)
+}
+
+// awaitClosed takes nil for closed.
+func awaitClosed(ctx context.Context, signal <-chan struct{}) error {
+	if signal != nil {
 		select {
-		case <-begins:
+		case <-signal:
 		case <-ctx.Done():
 		}
 	}
 	return ctx.Err()
+}
+
+// SetPlacing takes the origins' word on whether any host still lacks its share.
+func (c *Calm) SetPlacing(on bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if on && c.placed == nil {
+		c.placed = make(chan struct{})
+	} else if !on && c.placed != nil {
+		close(c.placed)
+		c.placed = nil
+	}
+}
+
+// AwaitShares returns when a host may fetch more than its share. Filling moves many times the bytes of all shares, and would delay them.
+func (c *Calm) AwaitShares(ctx context.Context) error {
+	c.mu.Lock()
+	placed := c.placed
+	c.mu.Unlock()
+	return awaitClosed(ctx, placed)
 }

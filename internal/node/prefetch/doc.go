@@ -32,6 +32,8 @@
 //  3. It fetches the rest of that image, if the whole fits in three quarters of the cache. A cache on tmpfs takes this step only for
 //     images that are smaller than an eighth of the node's memory budget.
 //
+// The last two steps wait while any host of the farm still lacks a share or a hot set, for up to two minutes unless most hosts do.
+//
 // While any host's guests are booting, no host places anything. After two minutes of that, quiet hosts go on at full speed, unless most
 // hosts are busy. The others go on at 5 MiB/s, between their guests' fetches. A placed piece that is evicted comes back only when it is
 // read, or when the host's images change. A change of the rack also brings back a share that has lost any.

@@ -176,7 +176,7 @@ func (p *pass) fetchKnown(ctx context.Context, r Release) error {
 		return err
 	}
 	lacked := within(p.Decode(known, piece.Bulk), p.Swarm.CacheRoom()/8)
-	return p.pour(ctx, func(add func(piece.Ref) error) error { return each(lacked, add) })
+	return p.pourAfterShares(ctx, func(add func(piece.Ref) error) error { return each(lacked, add) })
 }
 
 // spareKnown keeps a fill from evicting what boots read of the images that do not fit.
@@ -196,7 +196,7 @@ func (p *pass) fill(ctx context.Context, r Release) error {
 	x := index.New(p.Swarm, r.Digest, r.Size)
 	for try := 0; ; try++ {
 		var last piece.Name // of those that the host lacked
-		err := p.pour(ctx, func(add func(piece.Ref) error) error {
+		err := p.pourAfterShares(ctx, func(add func(piece.Ref) error) error {
 			return p.walk(ctx, x, func(ref piece.Ref) error {
 				if p.Swarm.Has(ref.Name) {
 					return nil
@@ -270,4 +270,16 @@ func (p *pass) pour(ctx context.Context, list func(add func(piece.Ref) error) er
 		err = advance()
 	}
 	return err
+}
+
+// pourAfterShares is pour, but stops adding pieces whenever other hosts are placing their shares.
+func (p *pass) pourAfterShares(ctx context.Context, list func(add func(piece.Ref) error) error) error {
+	return p.pour(ctx, func(add func(piece.Ref) error) error {
+		return list(func(ref piece.Ref) error {
+			if err := p.Calm.AwaitShares(ctx); err != nil {
+				return err
+			}
+			return add(ref)
+		})
+	})
 }

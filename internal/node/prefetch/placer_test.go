@@ -330,3 +330,14 @@ func TestAHostWithNoRoomForItsRacksCopyKeepsItsShareOfTheRow(t *testing.T) {
 		})
 	}
 }
+
+func TestAHostPlacesItsShareButFillsOnlyOnceTheOthersHaveTheirs(t *testing.T) {
+	scenario(t, func(f *fixture) {
+		p, rc := f.placer(third, func(c *PlacerConfig) { c.FillLimit = f.config.CacheLimit })
+		p.Calm.SetPlacing(true)
+		p.Place(rc)
+		f.wantHeld(third)
+		p.Calm.SetPlacing(false)
+		f.wantHeld(shareOf(0, 1))
+	})
+}

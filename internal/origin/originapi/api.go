@@ -113,6 +113,8 @@ type Update struct {
 	Settled bool `json:"settled,omitempty"`
 	// Storm means that guests are booting, so placement waits on every host.
 	Storm bool `json:"storm,omitempty"`
+	// Placing means that hosts still lack their shares or hot sets, so filling waits on every host.
+	Placing bool `json:"placing,omitempty"`
 	// Revoked is the sum of the origin's revocations. A host that has another exchanges revocations with it.
 	Revoked string `json:"revoked,omitempty"`
 	// Images join the list of the newest, and the names in Unlisted leave it.

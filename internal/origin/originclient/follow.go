@@ -54,6 +54,8 @@ type Follower struct {
 	Identifies   bool // as in Hello
 	// OnStorm hears when a storm begins and ends.
 	OnStorm func(on bool)
+	// OnPlacing likewise hears of Update.Placing.
+	OnPlacing func(on bool)
 	// OnAsk answers an origin, perhaps concurrently. ctx ends with the check-in.
 	OnAsk   func(ctx context.Context, ask originapi.Ask) originapi.Reply
 	Log     *slog.Logger

@@ -16,6 +16,7 @@ type view struct {
 	members map[string]grid.Member
 	settled bool
 	storm   bool
+	placing bool
 	images  map[string]store.Record
 }
 
@@ -23,13 +24,14 @@ type view struct {
 type merger struct {
 	follower Follower
 
-	mu     sync.Mutex
-	views  map[string]*view      // by origin
-	roster []grid.Member         // sorted by address
-	sums   *originapi.RosterSums // of the roster; nil until they are needed again
-	storm  bool                  // any origin says that one is on
-	told   bool                  // OnRoster has been called
-	images []store.Record        // nil until an origin has spoken
+	mu      sync.Mutex
+	views   map[string]*view      // by origin
+	roster  []grid.Member         // sorted by address
+	sums    *originapi.RosterSums // of the roster; nil until they are needed again
+	storm   bool                  // any origin says that one is on
+	placing bool                  // likewise
+	told    bool                  // OnRoster has been called
+	images  []store.Record        // nil until an origin has spoken
 }
 
 func newMerger(f Follower) *merger {
@@ -59,8 +61,8 @@ func (m *merger) apply(origin string, u originapi.Update) {
 		v = &view{members: map[string]grid.Member{}, images: map[string]store.Record{}}
 		m.views[origin] = v
 	}
-	v.storm = u.Storm
-	m.mergeStorms()
+	v.storm, v.placing = u.Storm, u.Placing
+	m.mergeHolds()
 	touched := slices.Clone(u.Gone)
 	for _, addr := range u.Gone {
 		delete(v.members, addr)
@@ -92,7 +94,7 @@ func (m *merger) lose(origin string) {
 	defer m.mu.Unlock()
 	if m.views[origin] != nil {
 		delete(m.views, origin)
-		m.mergeStorms()
+		m.mergeHolds()
 		m.reconsider(m.addresses())
 	}
 }
@@ -174,10 +176,17 @@ func (m *merger) mergeImages() {
 	}
 }
 
-func (m *merger) mergeStorms() {
-	on := slices.ContainsFunc(slices.Collect(maps.Values(m.views)), func(v *view) bool { return v.storm })
-	if on != m.storm && m.follower.OnStorm != nil {
-		m.storm = on
-		m.follower.OnStorm(on)
+func (m *merger) mergeHolds() {
+	storm, placing := false, false
+	for _, v := range m.views {
+		storm, placing = storm || v.storm, placing || v.placing
+	}
+	if storm != m.storm && m.follower.OnStorm != nil {
+		m.storm = storm
+		m.follower.OnStorm(storm)
+	}
+	if placing != m.placing && m.follower.OnPlacing != nil {
+		m.placing = placing
+		m.follower.OnPlacing(placing)
 	}
 }

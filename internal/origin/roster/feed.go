@@ -187,7 +187,7 @@ func (r *Roster) flush() {
 }
 
 func (r *Roster) encode(update originapi.Update) []byte {
-	update.Settled, update.Storm = r.settled, r.storm.on
+	update.Settled, update.Storm, update.Placing = r.settled, r.storm.on, r.placing.on
 	update.Revoked = r.revoked
 	line, _ := json.Marshal(update) // its strings, numbers and times all came from JSON or from the clock
 	return append(line, '\n')

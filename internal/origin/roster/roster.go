@@ -2,6 +2,7 @@ package roster
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -48,6 +49,7 @@ type entry struct {
 	reportedOn uint64      // the check-in that brought Report
 	heard      time.Time   // the latest on any check-in that has ended
 	busy       bool        // it is up, and says that its guests are
+	placing    bool        // it is up, and says that an image is pending
 	expiry     *time.Timer // runs while the host is Down
 	// weightChanges keeps a faulty host from having its row deal its shares over and over.
 	weightChanges *rate.Limiter
@@ -68,7 +70,8 @@ type Roster struct {
 	receipt     catalog.Receipt
 	revoked     string  // the sum of the origin's revocations
 	orders      []order // the latest asked last
-	storm       storm
+	storm       hold    // of all placement, while guests are busy
+	placing     hold    // of filling, while shares are being placed
 	closed      bool
 	settler     *time.Timer
 	feed        feed
@@ -110,6 +113,7 @@ func (r *Roster) Close() {
 	stop(r.settler)
 	stop(r.feed.timer)
 	stop(r.storm.timer)
+	stop(r.placing.timer)
 	for _, e := range r.hosts {
 		stop(e.expiry)
 	}
@@ -167,7 +171,7 @@ func (r *Roster) Leave(addr string, heard time.Time) {
 		return
 	}
 	e.Down, e.Since = true, e.heard
-	r.setBusy(e, false)
+	r.setWork(e, false, false)
 	e.expiry = time.AfterFunc(linger, func() { r.drop(addr, linger) })
 	r.announce(addr)
 }
@@ -206,7 +210,7 @@ func (r *Roster) SetReport(addr string, checkIn uint64, report originapi.Report)
 		return
 	}
 	e.Report, e.Reported, e.reportedOn = report, time.Now(), checkIn
-	r.setBusy(e, report.Busy)
+	r.setWork(e, report.Busy, slices.Contains(slices.Collect(maps.Values(report.Images)), originapi.WarmPending))
 	if (e.Mbit != report.Mbit || e.Stock != report.Stock) && e.weightChanges.Allow() { // otherwise a later report brings it again
 		e.Mbit, e.Stock = report.Mbit, report.Stock
 		r.announce(addr)

@@ -53,3 +53,20 @@ func TestAStormLastsWhileAnyHostIsBusyButAFewCannotHoldTheFarmForEver(t *testing
 		expect(2*time.Second, false, "after that")
 	})
 }
+
+func TestFillingIsHeldWhileAHostLacksItsShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := New()
+		for _, addr := range []string{"a:1", "b:1", "c:1"} {
+			must.Pass(t, r.Join(originapi.Hello{Self: grid.Member{Addr: addr}}))
+		}
+		after := listen(t, r)
+		for _, state := range []originapi.WarmState{originapi.WarmPending, originapi.WarmFailed, originapi.WarmPending, originapi.WarmDone} {
+			r.SetReport("a:1", 1, originapi.Report{Images: map[string]originapi.WarmState{"old": originapi.WarmDone, "rc": state}})
+			updates := after(time.Second)
+			if last := updates[len(updates)-1]; last.Placing != (state == originapi.WarmPending) || last.Storm {
+				t.Errorf("with an image that is %v, hosts are told %+v", state, last)
+			}
+		}
+	})
+}
