@@ -37,3 +37,13 @@ func TestSearchIsRightHoweverKeysAreSpread(t *testing.T) {
 		}
 	})
 }
+
+func TestFencesAreSearchedRightHoweverKeysAreSpread(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		prefixes := rapid.OneOf(rapid.Uint32(), rapid.Uint32Range(1<<31, 1<<31+3))
+		fences, prefix := slices.Sorted(slices.Values(rapid.SliceOfN(prefixes, 0, 200).Draw(t, "fences"))), prefixes.Draw(t, "prefix")
+		if want, _ := slices.BinarySearch(fences, prefix); searchFences(fences, prefix) != want {
+			t.Fatalf("got %d, want %d", searchFences(fences, prefix), want)
+		}
+	})
+}

@@ -45,11 +45,6 @@ func (s *Store) finderOf(t *table) *Finder {
 	return &Finder{store: s, table: t, inspection: s.inspect(t), proof: s.proofOf(t)}
 }
 
-// hinted shows the entries of the rows that have each content's hint.
-func (f *Finder) hinted(contents []Content, show func(i int, rows entries)) error {
-	return f.table.search(byHint, len(contents), func(i int) key { return contents[i].Hint }, show)
-}
-
 // Close lets collection go on.
 func (f *Finder) Close() { f.release() }
 
@@ -76,23 +71,43 @@ func (f *Finder) Find(contents ...Content) []Found { return f.find(contents, fal
 func (f *Finder) find(contents []Content, byAttestation bool) []Found {
 	buf := piece.NewBuffer(piece.BufferSize)
 	defer piece.Recycle(buf)
-	finds, untried := make([]Found, len(contents)), make([]entries, len(contents))
-	all := make(entries, 0, len(contents))
-	_ = f.hinted(contents, func(i int, rows entries) { // what is not found is only compressed again
-		all = append(all, rows...)
-		untried[i] = all[len(all)-len(rows):]
+	finds, round := make([]Found, len(contents)), make([]nominee, 0, len(contents))
+	nominate := func(asked int, e entry) {
+		round = append(round, nominee{asked: asked, entry: e, place: f.table.packs[e.pack].rowAt(e.row)})
+	}
+	try := func() {
+		f.readRows(round, buf, byAttestation)
+		f.check(round, contents, finds)
+	}
+	// After a failed search, what is not found is only compressed again.
+	_ = f.table.search(query{part: byHint, any: true}, len(contents), func(i int) key { return contents[i].Hint }, func(i int, rows entries) {
+		if len(rows) > 0 {
+			nominate(i, rows[0])
+		}
 	})
-	for round := make([]nominee, 0, len(contents)); ; round = round[:0] {
+	try()
+	var failed []nominee
+	for _, n := range round {
+		if !finds[n.asked].Held {
+			failed = append(failed, n)
+		}
+	}
+	untried := make([]entries, len(failed))
+	_ = f.table.search(query{part: byHint}, len(failed), func(i int) key { return failed[i].entry.key }, func(i int, rows entries) {
+		untried[i] = slices.DeleteFunc(slices.Clone(rows), func(e entry) bool { return e == failed[i].entry })
+	})
+	for {
+		round = round[:0]
 		for i, rows := range untried {
-			if len(rows) > 0 && !finds[i].Held {
-				round, untried[i] = append(round, nominee{asked: i, entry: rows[0], place: f.table.packs[rows[0].pack].rowAt(rows[0].row)}), rows[1:]
+			if len(rows) > 0 && !finds[failed[i].asked].Held {
+				nominate(failed[i].asked, rows[0])
+				untried[i] = rows[1:]
 			}
 		}
 		if len(round) == 0 {
 			return finds
 		}
-		f.readRows(round, buf, byAttestation)
-		f.check(round, contents, finds)
+		try()
 	}
 }
 

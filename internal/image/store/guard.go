@@ -89,6 +89,7 @@ func (c *collection) distrust() {
 	for _, r := range c.Store.table.Load().runs {
 		r.damaged.Store(true)
 	}
+	c.recalls[byName].clear()
 }
 
 // checkPages fails on a page that is damaged, that may be in an unreadable pack or, if the image is bound, that is absent.

@@ -122,7 +122,7 @@ func (in *inspection) read(ctx context.Context, p *pack, copies entries, own []i
 		return err
 	}
 	defer file.Close()
-	once, _ := in.lists.LoadOrStore(p.number, sync.OnceValues(func() (func(entry) bool, error) { return listed(p, file) }))
+	once, _ := in.lists.LoadOrStore(p.number, sync.OnceValues(func() (func(entry) bool, error) { return in.listed(p, file) }))
 	isListed, err := once.(func() (func(entry) bool, error))()
 	if err != nil {
 		return err
@@ -158,14 +158,15 @@ func (in *inspection) read(ctx context.Context, p *pack, copies entries, own []i
 }
 
 // listed reads a pack's table again, and returns whether it still has a copy's row.
-func listed(p *pack, direct vfs.File) (func(entry) bool, error) {
+func (s *Store) listed(p *pack, direct vfs.File) (func(entry) bool, error) {
 	rows, _, err := readTable(unaligned{direct}, p.path)
+	now := p.entries(rows)
+	if err == nil && now.sum() == p.sum {
+		return everyRow, nil
+	}
+	s.unconfirm(p)
 	if err != nil {
 		return nil, err
-	}
-	now := p.entries(rows)
-	if now.sum() == p.sum {
-		return everyRow, nil
 	}
 	now = now.sorted()
 	return func(e entry) bool { return slices.Contains(now.find(e.key), e) }, nil

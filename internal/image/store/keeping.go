@@ -75,7 +75,7 @@ func (f *KeepingFinder) Find(contents ...Content) []Found {
 // If they do not, it replaces the finder.
 func (f *KeepingFinder) confirm(finder *Finder, contents []Content) (current bool, _ error) {
 	packs := map[uint32]bool{}
-	err := finder.hinted(contents, func(_ int, rows entries) {
+	err := finder.table.search(query{part: byHint}, len(contents), func(i int) key { return contents[i].Hint }, func(_ int, rows entries) {
 		for _, row := range rows {
 			packs[row.pack] = true
 		}

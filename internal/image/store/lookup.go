@@ -12,7 +12,19 @@ import (
 
 // lookUp shows the copies of count pieces, in order, and each piece's newest first. They last until show returns.
 func (t *table) lookUp(count int, keyAt func(int) key, show func(i int, copies entries)) error {
-	return t.search(byName, count, keyAt, show)
+	return t.search(query{part: byName}, count, keyAt, show)
+}
+
+// lookUpAny is lookUp for a caller to whom any copy will do that is not known to be damaged. It shows one such copy or more, and reads far less.
+func (t *table) lookUpAny(count int, keyAt func(int) key, show func(i int, copies entries)) error {
+	return t.search(query{part: byName, any: true}, count, keyAt, show)
+}
+
+// A query says how to search.
+type query struct {
+	part   int
+	any    bool // one entry will do; by name, it must not be known to be damaged
+	noWait bool // fail with errWouldWait, and not wait for the disk
 }
 
 // searchBatch keys are looked up in one run before the next.
@@ -26,28 +38,28 @@ type searchSpace struct {
 
 var searchSpaces = sync.Pool{New: func() any { return new(searchSpace) }}
 
-// search is lookUp in either part. It has a damaged run replaced, and goes on.
-func (t *table) search(part, count int, keyAt func(int) key, show func(i int, copies entries)) error {
+// search has a damaged run replaced and goes on, if it may wait.
+func (t *table) search(q query, count int, keyAt func(int) key, show func(i int, copies entries)) (err error) {
 	space := searchSpaces.Get().(*searchSpace)
 	defer searchSpaces.Put(space)
 	for first := 0; first < count; first += searchBatch {
 		found := space.found[:min(searchBatch, count-first)]
-		err := t.withSoundRuns(func(runs []*run) error {
-			return searchRuns(runs, part, found, func(i int) key { return keyAt(first + i) }, space.block[:], true)
-		})
+		read := func(runs []*run) error {
+			return t.searchRuns(q, runs, found, func(i int) key { return keyAt(first + i) }, space.block[:])
+		}
+		if q.noWait {
+			err = read(t.runs)
+		} else {
+			err = t.withSoundRuns(read)
+		}
 		if err != nil {
 			return err
 		}
 		for i, copies := range found {
-			show(first+i, t.present(copies))
+			show(first+i, copies.newestFirst())
 		}
 	}
 	return nil
-}
-
-// present leaves the copies that are in the table's packs, the newest first.
-func (t *table) present(copies entries) entries {
-	return slices.DeleteFunc(copies, func(e entry) bool { return t.packs[e.pack] == nil }).newestFirst()
 }
 
 // withSoundRuns repeats a reading that meets damage, on the runs of a newer table. Those have all of t's packs that still exist.
@@ -65,21 +77,44 @@ func (t *table) withSoundRuns(read func([]*run) error) error {
 	return err
 }
 
-// searchRuns overwrites found with each key's entries.
-func searchRuns(runs []*run, part int, found []entries, keyAt func(int) key, buf []byte, mayWait bool) (err error) {
+// searchRuns overwrites found with each key's entries. It asks memory first, and then the files from the smallest, which is the newest.
+func (t *table) searchRuns(q query, runs []*run, found []entries, keyAt func(int) key, buf []byte) (err error) {
 	for i := range found {
 		found[i] = found[i][:0]
 	}
+	useless := func(e entry) bool {
+		return t.packs[e.pack] == nil || q.any && q.part == byName && !t.store.seemsSound(e)
+	}
+	var files []*run
 	for _, r := range runs {
-		if memory := r.memory.Load(); memory != nil {
-			for i, copies := range memory[part].findEach(len(found), keyAt) {
-				found[i] = append(found[i], copies...)
+		if memory := r.memory.Load(); memory == nil {
+			files = append(files, r)
+		} else {
+			for i, copies := range memory[q.part].findEach(len(found), keyAt) {
+				if len(copies) > 0 {
+					found[i] = slices.DeleteFunc(append(found[i], copies...), useless)
+				}
 			}
-			continue
 		}
-		for i := range found {
-			if found[i], err = r.appendSaved(found[i], part, keyAt(i), buf, mayWait); err != nil {
+	}
+	slices.SortFunc(files, func(a, b *run) int { return cmp.Compare(a.rows, b.rows) })
+	recall := &t.store.recalls[q.part]
+	for i := 0; i < len(found) && len(files) > 0; i++ {
+		k := keyAt(i)
+		if q.any && len(found[i]) > 0 {
+			continue
+		} else if q.any {
+			if e, known := recall.get(k); known && !useless(e) {
+				found[i] = append(found[i], e)
+				continue
+			}
+		}
+		for _, r := range files {
+			if found[i], err = r.appendSaved(found[i], q.part, k, buf, !q.noWait); err != nil {
 				return err
+			} else if found[i] = slices.DeleteFunc(found[i], useless); q.any && len(found[i]) > 0 {
+				recall.put(found[i].newestFirst()[0])
+				break
 			}
 		}
 	}
@@ -92,19 +127,14 @@ func (t *table) find(k key) (copies entries, err error) {
 	return copies, err
 }
 
-// tryFind returns a piece's newest copy that is not known to be damaged, if that needs no wait for the disk.
-func (t *table) tryFind(k key) (_ entry, found bool) {
-	space := searchSpaces.Get().(*searchSpace)
-	defer searchSpaces.Put(space)
-	if searchRuns(t.runs, byName, space.found[:1], func(int) key { return k }, space.block[:], false) != nil {
-		return entry{}, false
-	}
-	for _, e := range t.present(space.found[0]) {
-		if t.store.seemsSound(e) {
-			return e, true
+// tryFind returns a copy of a piece that is not known to be damaged, if that needs no wait for the disk.
+func (t *table) tryFind(k key) (e entry, found bool) {
+	_ = t.search(query{part: byName, any: true, noWait: true}, 1, func(int) key { return k }, func(_ int, copies entries) { // Read meets any failure
+		if found = len(copies) > 0; found {
+			e = copies[0]
 		}
-	}
-	return entry{}, false
+	})
+	return e, found
 }
 
 // scan shows every piece's copies, as lookUp would. It calls begin first, and again whenever damage makes it start over.
@@ -136,9 +166,9 @@ func (t *table) scan(ctx context.Context, begin func(), show func(copies entries
 // rowsOf returns one copy of each of some pieces that is not known to be damaged, and the places of the pieces that have none.
 func (s *Store) rowsOf(t *table, count int, keyAt func(int) key) (rows rowSet, lacking []int, err error) {
 	rows = rowSet{}
-	err = t.lookUp(count, keyAt, func(i int, copies entries) {
-		if at := slices.IndexFunc(copies, s.seemsSound); at >= 0 {
-			rows.add(copies[at].pack, copies[at].row)
+	err = t.lookUpAny(count, keyAt, func(i int, copies entries) {
+		if len(copies) > 0 {
+			rows.add(copies[0].pack, copies[0].row)
 		} else {
 			lacking = append(lacking, i)
 		}

@@ -50,9 +50,9 @@ func blocksFor(rows int) int { return (rows + blockEntries - 1) / blockEntries }
 
 // saveRun durably merges the entries that some runs have of some packs into a new file.
 func (s *Store) saveRun(ctx context.Context, runs []*run, packs []*pack) (*run, error) {
-	r, indexes := &run{saved: &runFile{name: randomName() + runSuffix}}, map[uint32]uint32{}
-	for i, p := range packs {
-		r.numbers, r.rows, indexes[p.number] = append(r.numbers, p.number), r.rows+p.rows, uint32(i)
+	r := &run{saved: &runFile{name: randomName() + runSuffix}}
+	for _, p := range packs {
+		r.numbers, r.rows = append(r.numbers, p.number), r.rows+p.rows
 	}
 	if !s.hasRoomToSpare(int64(parts * blocksFor(r.rows) * blockBytes)) {
 		return nil, syscall.ENOSPC
@@ -63,7 +63,7 @@ func (s *Store) saveRun(ctx context.Context, runs []*run, packs []*pack) (*run, 
 	err := vfs.ReplaceFileWith(s.fs, path, 0o666, func(file io.Writer) error {
 		w := bufio.NewWriterSize(file, flushBytes)
 		for part := range parts {
-			if err := r.writePart(ctx, w, runs, part, indexes); err != nil {
+			if err := r.writePart(ctx, w, runs, part); err != nil {
 				return err
 			}
 		}
@@ -76,19 +76,22 @@ func (s *Store) saveRun(ctx context.Context, runs []*run, packs []*pack) (*run, 
 	return r, err
 }
 
-func (r *run) writePart(ctx context.Context, w io.Writer, runs []*run, part int, indexes map[uint32]uint32) error {
+func (r *run) writePart(ctx context.Context, w io.Writer, runs []*run, part int) error {
+	places := make([]uint32, slices.Max(append([]uint32{0}, r.numbers...))+1) // by a pack's number, and counted from 1
+	for i, number := range r.numbers {
+		places[number] = uint32(i + 1)
+	}
 	f, block, count := r.saved, make([]byte, blockBytes), 0
 	f.fences[part] = make([]uint32, 0, blocksFor(r.rows))
 	err := merge(ctx, runs, part, func(e *entry) error {
-		index, stays := indexes[e.pack]
-		if !stays {
+		if int(e.pack) >= len(places) || places[e.pack] == 0 {
 			return nil
 		} else if count%blockEntries == 0 {
 			f.fences[part] = append(f.fences[part], e.key.prefix())
 			clear(block)
 		}
 		data := append(block[count%blockEntries*entryBytes:][:0], e.key[:]...)
-		for _, field := range [...]uint32{index, e.offset, e.size, e.row} {
+		for _, field := range [...]uint32{places[e.pack] - 1, e.offset, e.size, e.row} {
 			data = binary.BigEndian.AppendUint32(data, field)
 		}
 		if count++; count%blockEntries != 0 && count != r.rows {
@@ -281,7 +284,7 @@ func (r *run) appendEntries(es entries, blocks []byte, first int) entries {
 // appendSaved appends the file's entries with a key. That takes one read, nearly always of one block.
 func (r *run) appendSaved(es entries, part int, k key, buf []byte, mayWait bool) (entries, error) {
 	fences := r.saved.fences[part]
-	end, _ := slices.BinarySearch(fences, k.prefix())
+	end := searchFences(fences, k.prefix())
 	first := max(0, end-1)
 	for end < len(fences) && fences[end] == k.prefix() {
 		end++
@@ -296,4 +299,21 @@ func (r *run) appendSaved(es entries, part int, k key, buf []byte, mayWait bool)
 		es = append(es, r.parseEntry(entryAt(blocks, i)))
 	}
 	return es, err
+}
+
+// searchFences returns the first place at which a prefix could stand. Like entries.search, it guesses before it halves.
+func searchFences(fences []uint32, prefix uint32) int {
+	place := func(prefix uint32) int { return int(uint64(prefix) * uint64(len(fences)) >> 32) }
+	at, first, end := place(prefix), 0, len(fences)
+	for range min(2, len(fences)) {
+		at = min(max(at+place(prefix)-place(fences[at]), 0), len(fences)-1)
+	}
+	if at >= margin && fences[at-margin] < prefix {
+		first = at - margin
+	}
+	if at+margin < end && fences[at+margin] >= prefix {
+		end = at + margin
+	}
+	i, _ := slices.BinarySearch(fences[first:end], prefix)
+	return first + i
 }

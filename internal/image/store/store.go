@@ -66,6 +66,7 @@ type Store struct {
 	refreshes      atomic.Uint64  // started
 	uncompared     []uint32       // under refreshing: the packs that replacedPacks has yet to come to
 	confirmations  atomic.Uint64  // see confirm
+	recalls        [parts]recall
 	tidying        tidying
 	sections       sectionCache
 	moves          sync.Map // for each movedPack, its moves in the order of its rows
@@ -208,9 +209,7 @@ func (s *Store) Snapshot() (lacks func([]piece.Ref) []bool) {
 // lacks counts a piece that cannot be looked up as lacking.
 func (s *Store) lacks(t *table, refs []piece.Ref) []bool {
 	lacks := slices.Repeat([]bool{true}, len(refs))
-	_ = t.lookUp(len(refs), func(i int) key { return keyOf(refs[i].Name) }, func(i int, copies entries) {
-		lacks[i] = !slices.ContainsFunc(copies, s.seemsSound)
-	})
+	_ = t.lookUpAny(len(refs), func(i int) key { return keyOf(refs[i].Name) }, func(i int, copies entries) { lacks[i] = len(copies) == 0 })
 	return lacks
 }
 

@@ -25,7 +25,7 @@ type limits struct {
 	leaves       int // a section has at least these, and twice as many on average
 }
 
-var standardLimits = limits{saveRows: 1 << 17, spillRows: 1 << 19, residentRows: 2 << 20, leastLeaves: 4, leaves: 16}
+var standardLimits = limits{saveRows: 1 << 17, spillRows: 1 << 19, residentRows: 1_500_000, leastLeaves: 4, leaves: 16}
 
 const (
 	stampsFile = "stamps1"
@@ -194,6 +194,12 @@ func stampOf(name string, l layout, modified time.Time) uint64 {
 // confirm notes that a pack's table has been read, and is as the table has it.
 func (s *Store) confirm(p *pack, modified time.Time) {
 	p.stamp.Store(stampOf(p.name, p.layout, modified))
+	s.confirmations.Add(1)
+}
+
+// unconfirm follows a reading of a pack's table that differs from the last. Either may be wrong, so the next start reads it again.
+func (s *Store) unconfirm(p *pack) {
+	p.stamp.Store(0)
 	s.confirmations.Add(1)
 }
 
