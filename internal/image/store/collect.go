@@ -148,14 +148,27 @@ func (s *Store) awaitGap(ctx context.Context, timeout time.Duration) (release fu
 	return release, err
 }
 
+// allNeeded reports whether images use the whole of a pack, as they do most.
+func (c *collection) allNeeded(p *pack) bool {
+	return !p.hasGaps && c.needed[p.number] != nil && c.needed[p.number].GetCardinality() == uint64(p.rows)
+}
+
 // scanFates shows every piece's copies with its fate, and whether a publish relies on it. Sections may name different copies of one piece.
-func (c *collection) scanFates(ctx context.Context, begin func(), show func(copies entries, f fate, leased bool)) error {
+// It leaves out the pieces whose only copy is in a pack for which skip is true.
+func (c *collection) scanFates(ctx context.Context, skip func(*pack) bool, begin func(), show func(copies entries, f fate, leased bool)) error {
 	marks := make([]struct{ needed, retired, leased rowFlags }, c.table.lastNumber+1)
-	for number := range c.table.packs {
+	var skipped rowFlags // by number
+	for number, p := range c.table.packs {
+		if skip(p) {
+			skipped.add(number)
+		}
 		m := &marks[number]
 		m.needed, m.retired, m.leased = c.needed.flags(number), c.retired.flags(number), c.leased.flags(number)
 	}
 	return c.table.scan(ctx, begin, func(copies entries) {
+		if len(copies) == 1 && skipped.has(copies[0].pack) {
+			return
+		}
 		f, leased := unclaimed, false
 		for _, e := range copies {
 			m := &marks[e.pack]
@@ -241,17 +254,19 @@ type double struct {
 // divide makes the shares, but for the doubles.
 func (c *collection) divide(ctx context.Context, uploads map[uint32]bool) (doubles []double, _ error) {
 	shares := make([]*share, c.table.lastNumber+1)
-	err := c.scanFates(ctx, func() {
+	err := c.scanFates(ctx, c.allNeeded, func() {
 		c.shares, doubles = map[uint32]*share{}, nil
 		for number, p := range c.table.packs {
-			shares[number] = &share{pack: p}
+			shares[number] = c.newShare(p)
 			c.shares[number] = shares[number]
 		}
 	}, func(copies entries, f fate, leased bool) {
 		young := false
 		for _, e := range copies {
-			if f != unclaimed {
-				shares[e.pack].claimed += int64(e.size)
+			if p := shares[e.pack]; p.live.has(e.row) { // newShare has kept it, but it is a double
+				p.drop(e)
+			} else if f != unclaimed {
+				p.claimed += int64(e.size)
 			} else {
 				young = young || uploads[e.pack]
 			}
@@ -265,6 +280,20 @@ func (c *collection) divide(ctx context.Context, uploads map[uint32]bool) (doubl
 		}
 	})
 	return doubles, err
+}
+
+// newShare keeps all of a pack that is all needed, and nothing of another.
+func (c *collection) newShare(p *pack) *share {
+	if !c.allNeeded(p) {
+		return &share{pack: p}
+	}
+	bytes := int64(p.firstRow)
+	return &share{pack: p, live: c.needed.flags(p.number), vital: c.needed.flags(p.number), liveBytes: bytes, liveRows: int64(p.rows), claimed: bytes}
+}
+
+func (p *share) drop(e entry) {
+	p.live[e.row/64] &^= 1 << (e.row % 64)
+	p.liveBytes, p.liveRows = p.liveBytes-int64(e.size), p.liveRows-1
 }
 
 func (p *share) keep(e entry, f fate) {
@@ -281,7 +310,7 @@ func (c *collection) doubtPacks(ctx context.Context) error {
 		return nil
 	}
 	var unsure entries
-	err := c.scanFates(ctx, func() { unsure = nil }, func(copies entries, f fate, _ bool) {
+	err := c.scanFates(ctx, func(*pack) bool { return false }, func() { unsure = nil }, func(copies entries, f fate, _ bool) {
 		for _, e := range copies {
 			if f == unclaimed || !c.seemsSound(e) && c.shares[e.pack].live.has(e.row) {
 				unsure = append(unsure, e)
