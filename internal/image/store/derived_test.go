@@ -354,6 +354,40 @@ func TestALargeFolderIsListedOnlyWhenItMayHaveChanged(t *testing.T) {
 	})
 }
 
+func TestAKeptStoreTakesInItsOwnPacksWithoutListingALargeFolder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, first := crashfs.New(1), newImage("first", 0, 1, 1)
+		s := openKept(t, disk)
+		defer s.Close()
+		must.Pass(t, first.publish(s))
+		model := s.path(packsDir, mustList(t, s, packsDir)[0])
+		for range manyPacks {
+			must.Pass(t, disk.Link(model, s.path(packsDir, newPackName())))
+		}
+		for range 5 {
+			time.Sleep(time.Second)
+			must.Get(s.refresh())
+		}
+		own, foreign := newImage("own", 1, 2, 1), newImage("foreign", 2, 3, 1)
+		if listings := countReads(disk, crashfs.ReadDir, packsDir, func() { must.Pass(t, own.publish(s)) }); listings > 0 {
+			t.Errorf("it was listed %d times", listings)
+		}
+		own.mustBeWhole(t, s)
+
+		// Neither of these changes the folder's time.
+		must.Pass(t, foreign.upload(open(t, disk, s.dir)))
+		time.Sleep(coarsestTime + time.Millisecond)
+		foreign.mustBeReadable(t, s)
+		freed := newImage("freed", 3, 4, 1)
+		must.Pass(t, freed.publish(s), s.Remove(freed.Name))
+		must.Get(s.Collect(t.Context(), Plan{Free: []string{freed.Name}}))
+		if s.Has(piece.Sum(freed.pieces[0])) {
+			t.Error("it has a piece that it has freed")
+		}
+		time.Sleep(openFor)
+	})
+}
+
 // The collection asks for the names to mark, to post its guard, and before each pause. A publish comes just after each of those.
 func TestAPublishBesideACollectionNeitherWaitsNorLosesAPiece(t *testing.T) {
 	for moment := range 3 {

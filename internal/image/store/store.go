@@ -63,6 +63,8 @@ type Store struct {
 
 	table          atomic.Pointer[table]
 	refreshing     longlock.Mutex // held while the next table is read from the disk
+	installed      []string       // under refreshing: the packs that this Store has added, and that the table lacks
+	listingIsDue   atomic.Bool    // it has changed the packs in a way that only a listing tells
 	refreshes      atomic.Uint64  // started
 	uncompared     []uint32       // under refreshing: the packs that replacedPacks has yet to come to
 	confirmations  atomic.Uint64  // see confirm

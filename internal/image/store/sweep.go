@@ -146,7 +146,9 @@ func (c *collection) deleteSome(ctx context.Context, packs []*share) (left []*sh
 			defer p.swap(nil)
 		}
 		c.swept, packs = true, packs[len(names):]
-		if err := vfs.Free(c.fs, c.path(packsDir), names); err != nil { // a suspended publisher may have them open
+		err := vfs.Free(c.fs, c.path(packsDir), names) // a suspended publisher may have them open
+		c.listingIsDue.Store(true)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -27,6 +27,7 @@ type table struct {
 	listed   time.Time // when the folder was last listed
 	modified time.Time // the folder's time, just before
 	still    time.Time // when the folder was first seen with that time
+	doubted  time.Time // since when the folder may have a change that its time hides
 	compared time.Time // when some packs were last compared with their files
 }
 
@@ -82,21 +83,23 @@ func (s *Store) nextTable(mustList bool) (*table, error) {
 	t := new(*old)
 	t.refresh, t.taken, t.modified = s.refreshes.Add(1), time.Now(), s.modified(s.path(packsDir))
 	if !t.modified.Equal(old.modified) {
-		t.still = time.Now()
+		t.still, mustList = time.Now(), true
 	}
 	gone := s.replacedPacks(t)
-	var added []string
-	if mustList || len(gone) > 0 || !t.surelyUnchanged() {
+	added := s.installed
+	if s.listingIsDue.Swap(false) || mustList || len(gone) > 0 || !t.sparesListing() {
 		names, err := s.list(packsDir)
 		if err != nil {
+			s.listingIsDue.Store(true)
 			return nil, err
 		}
-		t.listed = t.taken
+		t.listed, t.doubted = t.taken, t.taken
 		added, gone = t.differences(names, gone)
 	}
 	if len(added) > 0 || len(gone) > 0 || len(t.unreadable) > 0 || t.hasDamagedRun() {
 		gone = s.update(t, added, gone)
 	}
+	s.installed = nil
 	s.table.Store(t)
 	for _, p := range gone {
 		p.swap(nil)
@@ -113,9 +116,39 @@ func (s *Store) nextTable(mustList bool) (*table, error) {
 	return t, nil
 }
 
-// surelyUnchanged reports whether a long listing can be spared: the last one came so late that any change since has a later time.
-func (t *table) surelyUnchanged() bool {
-	return len(t.packs) > manyPacks && len(t.unreadable) == 0 && t.listed.Sub(t.still) > coarsestTime && time.Since(t.listed) < listPeriod
+// sparesListing reports whether a long listing can be spared, while the folder's time is the table's. That time can hide only a change
+// that came just after it, so one late listing settles the matter. A kept store does not list before then. It is the only one that
+// deletes its packs, so all that it can miss meanwhile is a pack that another program has added in that instant.
+func (t *table) sparesListing() bool {
+	return len(t.packs) > manyPacks && len(t.unreadable) == 0 && time.Since(t.listed) < listPeriod &&
+		(t.isSettled() || t.store.keeps && time.Since(t.doubted) <= coarsestTime)
+}
+
+func (t *table) isSettled() bool { return t.listed.Sub(t.still) > coarsestTime }
+
+// install moves packs from incomingDir into the store, and returns how many have moved. Their names spare the next refresh a listing.
+func (s *Store) install(names []string) (moved int, err error) {
+	s.refreshing.Lock()
+	defer s.refreshing.Unlock()
+	t := new(*s.table.Load())
+	known := s.keeps && t.sparesListing() && s.modified(s.path(packsDir)).Equal(t.modified)
+	for ; moved < len(names); moved++ {
+		if err := s.fs.Rename(s.path(incomingDir, names[moved]), s.path(packsDir, names[moved])); err != nil {
+			s.listingIsDue.Store(true)
+			return moved, err
+		}
+	}
+	if !known {
+		s.listingIsDue.Store(true)
+	} else if moved > 0 {
+		if t.isSettled() {
+			t.doubted = time.Now()
+		}
+		t.modified, t.still = s.modified(s.path(packsDir)), time.Now()
+		s.installed = append(s.installed, names...)
+		s.table.Store(t)
+	}
+	return moved, nil
 }
 
 // differences compares the table with the folder's sorted names. A replaced pack is both added and gone.

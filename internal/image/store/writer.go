@@ -212,11 +212,14 @@ func (w *Writer) Commit() error {
 	}
 	s := w.store
 	packs := w.packs
+	var names []string
 	for _, p := range packs {
-		if err := s.fs.Rename(s.path(incomingDir, p.name), s.path(packsDir, p.name)); err != nil {
-			return err
-		}
-		w.packs = w.packs[1:]
+		names = append(names, p.name)
+	}
+	moved, err := s.install(names)
+	w.packs = packs[moved:]
+	if err != nil {
+		return err
 	}
 	if err := s.fs.SyncDir(s.path(packsDir)); err != nil {
 		return err
@@ -227,7 +230,7 @@ func (w *Writer) Commit() error {
 			s.writeCheckRecord(&pack{name: p.name}, stamp, time.Now())
 		}
 	}
-	_, err := s.refresh()
+	_, err = s.refresh()
 	return err
 }
 

@@ -76,12 +76,19 @@ type duty struct {
 func (r *Replica) duties() (duties []duty) {
 	live, unheld := r.config.Catalog.Live()
 	spared, _ := r.config.Catalog.Spared()
-	known := map[piece.Name]bool{}
-	for _, image := range slices.Backward(slices.Concat(spared, live)) { // the newest is likeliest to be booted
-		duties, known[image.Digest] = append(duties, duty{image, true}), true
+	uses, nameless := r.config.Catalog.Uses(), map[piece.Name]bool{}
+	for _, digest := range uses {
+		nameless[digest] = true
 	}
-	for _, digest := range r.config.Catalog.Uses() {
-		if !known[digest] && !slices.ContainsFunc(unheld, func(record store.Record) bool { return record.Digest == digest }) {
+	duties = make([]duty, 0, len(live)+len(spared))
+	for _, images := range [][]store.Record{live, spared} {
+		for _, image := range slices.Backward(images) { // the newest is likeliest to be booted
+			duties = append(duties, duty{image, true})
+			delete(nameless, image.Digest)
+		}
+	}
+	for _, digest := range uses {
+		if nameless[digest] && !slices.ContainsFunc(unheld, func(record store.Record) bool { return record.Digest == digest }) {
 			duties = append(duties, duty{Record: store.Record{Name: digest.String()[:catalog.ShortDigest], Digest: digest, Size: index.AnySize}})
 		}
 	}
