@@ -21,10 +21,8 @@ type Dispute struct {
 // checkDate is part of the first binding of a publish. The publisher's clock and the earlier images are the evidence.
 func (s *State) checkDate(b Binding) {
 	latest := b.Dated
-	for _, name := range s.Names {
-		if name.live() && name.Record.Published.After(latest) {
-			latest = name.Record.Published
-		}
+	if newest := s.latestDate(); newest.After(latest) {
+		latest = newest
 	}
 	if latest.Sub(b.Record.Published) > clockSlack {
 		disputes := map[string]Dispute{b.Record.Name: {latest, s.Clock}}

@@ -44,6 +44,7 @@ type State struct {
 	History History `json:"history"`
 
 	open   map[string]bool // see openNames
+	latest *time.Time      // see latestDate; nil until that is called, and once its image is removed
 	former map[string]Name // what each name that has changed was when the Catalog last looked; the zero Name if it was free
 }
 

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"time"
 
 	"swarmboot/internal/image/store"
 )
@@ -15,8 +16,30 @@ func (s *State) setName(key string, name Name) {
 	if _, touched := s.former[key]; !touched {
 		s.former[key] = s.Names[key]
 	}
+	was, date := s.Names[key], name.Record.Published
+	switch {
+	case s.latest == nil:
+	case name.live() && !date.Before(*s.latest):
+		s.latest = &date
+	case was.live() && was.Record.Published.Equal(*s.latest):
+		s.latest = nil
+	}
 	s.Names[key] = name
 	s.noteOpen(key)
+}
+
+// latestDate is the latest at which a live image was published.
+func (s *State) latestDate() time.Time {
+	if s.latest == nil {
+		var latest time.Time
+		for _, name := range s.Names {
+			if name.live() && name.Record.Published.After(latest) {
+				latest = name.Record.Published
+			}
+		}
+		s.latest = &latest
+	}
+	return *s.latest
 }
 
 func (s *State) noteOpen(key string) {

@@ -22,7 +22,7 @@ func (f *farm) checkViews() {
 	fresh.Shelve(slices.Collect(maps.Values(f.held)))
 	same := func(a, b store.Record) bool { return a.SameImage(b) && a.Seq == b.Seq }
 	if !slices.EqualFunc(f.live, fresh.live, same) || !maps.Equal(f.unheld, fresh.unheld) || !maps.Equal(f.strays, fresh.strays) ||
-		!maps.Equal(f.state.open, fresh.state.open) {
+		!maps.Equal(f.state.open, fresh.state.open) || !f.state.latestDate().Equal(fresh.state.latestDate()) {
 		f.t.Errorf("the views are %v and %v, and after a start %v and %v", f.views, f.state.open, fresh.views, fresh.state.open)
 	}
 }
