@@ -4,30 +4,18 @@
 # that image, and beside guests whose reads the origin has only on its disk. Each guest makes 100 reads of 64 KiB a second.
 #   GUESTS   how many (default: 16)
 #   LATENCY  of each read of the origin's disk (default: 1ms)
-# Needs root, jq, fio, qemu-utils, nbdkit and nbdfuse. Run it in a network and mount namespace of its own.
+#   DISK     the MB a second that it reads (default: 1000)
+# Needs root, jq, fio and qemu-utils. Run it in a network and mount namespace of its own.
 # shellcheck source=bench/lib.sh
 source "$(dirname "$0")/lib.sh"
+source bench/disks.sh
 
 size=${1:-4GiB} count=0
 bytes=$(numfmt --from=auto "${size%B}")
 export SWARMBOOT_ORIGINS=$origin SWARMBOOT_KEY=$dir/key XDG_CACHE_HOME=$dir/cache
 
-touch "$dir/device"
-nbdfuse "$dir/device" --command nbdkit -s -t 64 --exit-with-parent --filter=delay memory $((bytes / 2 + (1 << 30))) "delay-read=${LATENCY:-1ms}" &
-disown # it must outlast the origin
-remove_disk() {
-	jobs -p | xargs -r kill 2>/dev/null || true
-	wait
-	umount "$dir/store" || true
-	await umount "$dir/device"
-}
-trap 'remove_disk; finish' EXIT
-await test -s "$dir/device"
-device=$(losetup --find --show --direct-io=on "$dir/device")
-mkfs.ext4 -q -T largefile -E lazy_itable_init=0,lazy_journal_init=0 "$device"
-mount --mkdir "$device" "$dir/store"
-losetup --detach "$device" # which waits for the unmounting
-
+trap 'remove_disks; finish' EXIT
+add_disk "$dir/store" $((bytes / 2000000 + 1024)) -latency "${LATENCY:-1ms}" -rate "${DISK:-1000}"
 start_origin
 daemon=$!
 digest=$("$BIN" lab image "gen:$size" | "$BIN" publish - --size "$size" --name base --to $origin 2>/dev/null)

@@ -7,13 +7,14 @@
 #   reflink  a reflink copy, if FILES is on XFS         commit  a VM's disk
 #   HOSTS  so many filled hosts boot two guests each, as soon as they can; the whole wait is then printed beside a warm boot
 #   MBIT   the publisher's link (default: 1000)
-#   DISK   each origin has a loop device of its own, from which it may read so many MB a second (needs the blkio controller of cgroup v1)
+#   DISK   each origin has a disk of its own, which reads so many MB a second
 #   FILES  a folder on a disk that keeps the images between calls (default: in SCRATCH, which must then be on a disk)
 #   OTHER  a second build, which takes turns with BIN
 # Needs root, jq, qemu-utils and iproute2. Run it in a network namespace of its own.
 files=${FILES:+$(realpath -m "$FILES")}
 # shellcheck source=bench/lib.sh
 source "$(dirname "$0")/lib.sh"
+source bench/disks.sh
 
 size=$1 megabytes=$2 kinds=("${@:3}") hosts=$(seq "${HOSTS:-0}") files=${files:-$dir/files}
 base=$files/$size.raw overlay=$files/$size+$megabytes.qcow2 merged=$files/$size+$megabytes.raw clone=$files/$size+$megabytes.clone
@@ -55,18 +56,10 @@ if [[ ! -e $merged ]] && wanted 'raw|cold'; then # The base itself is changed, w
 fi
 
 ip netns add "publisher$$"
-group=/sys/fs/cgroup/blkio/${dir##*/}
-remove_disks() {
-	jobs -p | xargs -r kill 2>/dev/null || true
-	wait
-	umount "$dir"/disk? && rmdir "$group"
-}
-trap 'ip netns delete "publisher$$"; [[ -z ${DISK:-} ]] || remove_disks; finish' EXIT
+trap 'ip netns delete "publisher$$"; remove_disks; finish' EXIT
 for i in ${DISK:+0 1}; do
-	mkfs.ext4 -q -T largefile -E lazy_itable_init=0,lazy_journal_init=0 "$dir/device$i" "$(($(du -sm "$dir/store" | cut -f 1) + 4 * megabytes + 2048))M" >/dev/null
-	mount --mkdir -o loop,discard "$dir/device$i" "$dir/disk$i"
-	cp -a "$dir/store" "$dir/disk$i" && sync -f "$dir/disk$i" && mkdir -p "$group"
-	echo "$(mountpoint -d "$dir/disk$i") $((DISK * 1000000))" >"$group/blkio.throttle.read_bps_device"
+	add_disk "$dir/disk$i" $(($(du -sm "$dir/store" | cut -f 1) + 2 * megabytes + 2048)) -rate "$DISK"
+	cp -a "$dir/store" "$dir/disk$i" && sync -f "$dir/disk$i"
 done
 ip link add farm up type veth peer name eth0 netns "publisher$$"
 ip address add 10.86.0.1/24 dev farm
@@ -101,7 +94,6 @@ measure() {
 		local disk=$dir${DISK:+/disk$i}
 		mkdir -p "$disk/farm" && cp -al "$disk/store" "$disk/farm/store$i"
 		"$build" origin --store "$disk/farm/store$i" --listen "10.86.0.1:2740$i" --peers "$origins" --key "$dir/key" "${quiet[@]}" &
-		[[ -z ${DISK:-} ]] || echo $! >"$group/cgroup.procs"
 	done
 	await "$build" tag last ready "${farm[@]}"
 	sleep 1.5 # An origin that has hosts takes no change until this long after its start.
