@@ -44,5 +44,5 @@ func (c *commitCommand) commit(e *env, id string) error {
 		return err
 	}
 	defer release()
-	return c.publish(e, publish.Config{Patch: patch}, upload.Options{Audience: originapi.Nobody})
+	return c.publish(e, publish.Config{Patch: patch}, upload.Options{Audience: originapi.Nobody, Commit: true})
 }

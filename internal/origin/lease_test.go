@@ -234,3 +234,21 @@ func TestGCKeepsAnImageWhoseNameIsBeingBound(t *testing.T) {
 		}
 	})
 }
+
+// N3040: a release waited for a place behind 16 commits that had the farm's key, and further commits waited for their rereading.
+func TestCommitsHoldUpNeitherAReleaseNorEachOthersRereading(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		s, client, record := r.origins[0], r.client(keys.Publisher), r.publish("base", tinyImage)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		for i := range 2 * ingest.MaxLeases {
+			commit := client.Upload(s.addr, fmt.Sprint(i))
+			must.Get(commit.TakeForCommit(ctx))
+			if i < ingest.MaxLeases { // the others are still sending
+				must.Pass(t, commit.Ready(ctx, record, originapi.Sound))
+			}
+		}
+		must.Get(client.Upload(s.addr, "release").Take(ctx))
+	})
+}

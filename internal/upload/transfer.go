@@ -72,8 +72,12 @@ func startTransfer(ctx context.Context, q originclient.Quorum, options Options, 
 	u.ctx, u.fail = context.WithCancelCause(ctx)
 	u.id, u.bulk = rand.Text(), q.Apart(u.ctx)
 	showing := originapi.Showing{Audience: options.Audience, Upload: rand.Text()}
+	take := originclient.Upload.Take
+	if options.Commit {
+		take = originclient.Upload.TakeForCommit
+	}
 	for _, origin := range q.InLeaseOrder() {
-		if lease, err := u.lease(origin).Take(u.dealWith(u.ctx, origin)); err == nil {
+		if lease, err := take(u.lease(origin), u.dealWith(u.ctx, origin)); err == nil {
 			u.closers = append(u.closers, lease)
 		} else if !u.drop(origin, err) {
 			u.Close()

@@ -22,6 +22,8 @@ type Options struct {
 	Least int // origins that must take it; 0 = all
 	// Audience is the hosts that fetch the image meanwhile. If that is everyone, the tags wait until they are warm.
 	Audience originapi.Audience
+	// Commit has it give way to releases.
+	Commit bool
 
 	// Name is the image's. Only the next two need it.
 	Name string

@@ -15,7 +15,8 @@
 //   - An image that was recorded before it was read is noted in a file, and does not count as held here until it has been read.
 //   - The origin finishes no publish whose publisher still has a lease that has readied the image.
 //   - A tag that the origin moves for a publisher follows a reading of the whole image.
-//   - Hosts hear nothing of a contributor's upload, which may hold a guest's writes. Contributors' leases have places of their own.
+//   - Hosts hear nothing of a contributor's upload, which may hold a guest's writes.
+//   - The leases of commits and of contributors have places of their own, and their rereading pauses for a release's.
 //
 // # Warming the farm
 //

@@ -92,7 +92,7 @@ func New(config Config) *Uploads {
 	u := &Uploads{
 		config:     config,
 		ctx:        config.Tasks.Context(),
-		leases:     leaseTable{places: semaphore.NewWeighted(MaxLeases), contributors: semaphore.NewWeighted(MaxLeases)},
+		leases:     leaseTable{releases: semaphore.NewWeighted(MaxLeases), commits: semaphore.NewWeighted(maxCommits), sendingCommits: semaphore.NewWeighted(MaxLeases)},
 		finding:    semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)+1) / 2),
 		unreadFile: unreadFile{recalled: make(chan struct{})},
 	}

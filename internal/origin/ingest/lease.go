@@ -17,19 +17,25 @@ import (
 	"swarmboot/internal/platform/retry"
 )
 
-// MaxLeases bounds the publishers' uploads under way, and apart from them the contributors', so that those can hold up no release.
-const MaxLeases = 16
+const (
+	// MaxLeases bounds the releases under way. Apart from them, it bounds the commits and the contributors' uploads that are still sending,
+	// so that those can hold up no release.
+	MaxLeases = 16
+	// maxCommits bounds those in all. One that has sent its pieces takes little memory, and shares the rereading with the others that wait.
+	maxCommits = 256
+)
 
 // leaseTable has the publishes under way.
 type leaseTable struct {
-	places, contributors *semaphore.Weighted
-	open                 sync.Map // *publish, by its lease's ID
+	releases, commits, sendingCommits *semaphore.Weighted
+	open                              sync.Map // *publish, by its lease's ID
 }
 
 // A publish is an upload under way. It lasts as long as its lease.
 type publish struct {
 	*store.Lease
 	ctx     context.Context // ends with the lease
+	sent    func()          // says that it has no more pieces to send
 	dealing sync.Once
 	lender  atomic.Pointer[lender]          // nil unless the publish is early
 	readied atomic.Pointer[originapi.Ready] // what the store was last found to have of the image, which the lease keeps
@@ -63,23 +69,18 @@ func (u *Uploads) Lease(w http.ResponseWriter, r *http.Request) error {
 	if id == "" {
 		return serve.Refused("the lease has no ID")
 	}
-	if !u.leases.hasPlace(id) {
-		places := u.leases.places
-		if serve.CallerOf(r.Context()).Role == keys.Contributor {
-			places = u.leases.contributors
-		}
-		if err := places.Acquire(r.Context(), 1); err != nil {
-			return err
-		}
-		defer places.Release(1)
+	sent, leave, err := u.leases.takePlace(r)
+	if err != nil {
+		return err
 	}
+	defer leave()
 	held, err := u.config.Store.NewLease(r.Context())
 	if err != nil {
 		return err
 	}
 	defer held.Close()
 	held.Proof.Yield = u.config.Guests.Yield
-	if _, taken := u.leases.open.LoadOrStore(id, &publish{Lease: held, ctx: r.Context()}); taken {
+	if _, taken := u.leases.open.LoadOrStore(id, &publish{Lease: held, ctx: r.Context(), sent: sent}); taken {
 		return serve.Refused("another publish has this lease")
 	}
 	defer u.leases.open.Delete(id)
@@ -88,6 +89,29 @@ func (u *Uploads) Lease(w http.ResponseWriter, r *http.Request) error {
 		<-r.Context().Done()
 	}
 	return nil
+}
+
+// takePlace waits until a request may have a lease.
+func (all *leaseTable) takePlace(r *http.Request) (sent, leave func(), _ error) {
+	take := func(places *semaphore.Weighted) (func(), error) {
+		return sync.OnceFunc(func() { places.Release(1) }), places.Acquire(r.Context(), 1)
+	}
+	if all.hasPlace(originapi.LeaseOf(r)) {
+		return func() {}, func() {}, nil
+	} else if serve.CallerOf(r.Context()).Role != keys.Contributor && !r.URL.Query().Has(originapi.CommitParameter) {
+		leave, err := take(all.releases)
+		return func() {}, leave, err
+	}
+	leaveCommits, err := take(all.commits)
+	if err != nil {
+		return nil, nil, err
+	}
+	sent, err = take(all.sendingCommits)
+	if err != nil {
+		leaveCommits()
+		return nil, nil, err
+	}
+	return sent, func() { sent(); leaveCommits() }, nil
 }
 
 // hasPlace reports whether an upload has a lease here already, under another of this origin's addresses. Waiting for a second place

@@ -115,6 +115,7 @@ func (u *Uploads) Ready(r *http.Request, asked originapi.Ready) (none struct{}, 
 		return none, err
 	}
 	lease.Keep(record.Digest)
+	lease.sent()
 	isRelease := !record.Commit && serve.CallerOf(r.Context()).Role != keys.Contributor
 	_, unbound := u.config.Catalog.Image(record.Name)
 	if unbound != nil && isRelease && !asked.Dealt { // a check for Whole runs beside a dealt one

@@ -43,6 +43,9 @@ type Ready struct {
 // LeaseParameter names the lease in the query of a request.
 const LeaseParameter = "lease"
 
+// CommitParameter, in the query of PathLease, says that the upload is no release.
+const CommitParameter = "commit"
+
 // DealtParameter, in the query of PathReadAhead, says that a Ready with Dealt will follow.
 const DealtParameter = "dealt"
 

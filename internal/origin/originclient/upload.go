@@ -46,6 +46,11 @@ func (u Upload) Take(ctx context.Context) (io.Closer, error) {
 	return u.client.post(ctx, u.origin, u.path(originapi.PathLease), nil)
 }
 
+// TakeForCommit is Take for an upload that gives way to releases.
+func (u Upload) TakeForCommit(ctx context.Context) (io.Closer, error) {
+	return u.client.post(ctx, u.origin, u.path(originapi.PathLease)+"&"+originapi.CommitParameter, nil)
+}
+
 // Find says what the origin has of each content. Unless unread is set, the origin reads each piece that it counts as held.
 func (u Upload) Find(ctx context.Context, contents originapi.Contents, unread bool) ([]store.Found, error) {
 	if unread {
