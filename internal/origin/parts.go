@@ -16,6 +16,7 @@ import (
 	"swarmboot/internal/origin/raftlog"
 	"swarmboot/internal/origin/replica"
 	"swarmboot/internal/origin/shelf"
+	"swarmboot/internal/swarm/grid"
 )
 
 // This file joins the origin's parts. None of them knows Origin.
@@ -55,6 +56,7 @@ func (o *Origin) shelfConfig() shelf.Config {
 func (o *Origin) replicaConfig(scrubPause time.Duration) replica.Config {
 	return replica.Config{
 		Store: o.store, Library: o.library, Catalog: o.catalog, Member: asMember{o}, Others: o.others, Guests: o.guests,
+		Hosts: o.hostsUp, Keys: o.peers.ring,
 		Recording: func(record store.Record) func() { return o.uploads.NoteRecording(record) },
 		Recorded:  o.shelf.TakeChanges, Tasks: o.tasks, Log: o.log, ScrubPause: scrubPause,
 	}
@@ -66,6 +68,15 @@ func (o *Origin) ingestConfig() ingest.Config {
 		Member: asMember{o}, Replica: o.replica, Shelf: o.shelf, Roster: o.roster, Others: o.others, Keys: o.peers.ring,
 		Guests: o.guests, Tasks: o.tasks, Log: o.log,
 	}
+}
+
+func (o *Origin) hostsUp() (up []grid.Member) {
+	for _, host := range o.roster.Hosts() {
+		if !host.Down {
+			up = append(up, host.Member)
+		}
+	}
+	return up
 }
 
 // timedStore shows the reads that bypass the page cache to package precedence.

@@ -31,6 +31,12 @@ func withOverlay(t *testing.T) (operator, []byte) {
 	return o, data
 }
 
+// losePiece is rotPiece with the hosts stopped, since the origins would mend the piece from one that holds it.
+func losePiece(o operator) (offset int64) {
+	must.Pass(o.t, o.Hosts.Stop())
+	return rotPiece(o)
+}
+
 // rotPiece damages a piece in the middle of rc1 on every origin, in place and unnoticed. It returns the piece's offset.
 func rotPiece(o operator) (offset int64) {
 	for _, origin := range o.Origins {
@@ -78,7 +84,7 @@ func TestAChainIsNotPublishedOnTheImageAtItsBottom(t *testing.T) {
 func TestAnOverlayThatMustReadALostPieceOfItsBaseIsWorthRepeating(t *testing.T) {
 	t.Parallel()
 	o, _ := withOverlay(t)
-	at := rotPiece(o)
+	at := losePiece(o)
 	tool(t, "qemu-img", "create", "-f", "qcow2", "-o", "cluster_size=512", "-F", "raw", "-b", "rc1.raw", o.path("near.qcow2"))
 	tool(t, "qemu-io", o.path("near.qcow2"), "-c", fmt.Sprintf("write -P 7 %d 512", at))
 	o.fails("publish near.qcow2 --name near --base rc1", 75, "publish rc1 again")
@@ -92,19 +98,21 @@ func TestAnOverlayMendsAnUnreadPieceThatHasRottedOnEveryOrigin(t *testing.T) {
 	if runJSON[publishedChange](o, "publish rc1.raw --name again").Unread == 0 {
 		t.Skip("needs a farm's folder on ext4, XFS or Btrfs")
 	}
-	rotPiece(o)
+	losePiece(o)
 	if mended := runJSON[published](o, "publish rc2.qcow2 --name rc2 --follow-backing"); mended.Sent == 0 {
 		t.Error("the second reading sent nothing")
 	}
+	o.start(o.Hosts)
 	expect(t, dial(t, o.run("attach rc2 --vm vm")), 0, data)
 }
 
 func TestAnOverlayOnARottenNamedBaseSucceedsOnlyOnceThatIsMended(t *testing.T) {
 	t.Parallel()
 	o, data := withOverlay(t)
-	rotPiece(o)
+	losePiece(o)
 	o.fails("publish rc2.qcow2 --name rc2 --base rc1 --tag latest", 75, "publish rc1 again")
 	o.run("publish rc1.raw --name rc1")
 	o.run("publish rc2.qcow2 --name rc2 --base rc1 --tag latest")
+	o.start(o.Hosts)
 	expect(t, dial(t, o.run("attach latest --vm vm")), 0, data)
 }

@@ -112,6 +112,8 @@ func TestAHangingReadAndAFailingWriteShow(t *testing.T) {
 	host := f.start().Hosts[0]
 	disk := f.dial(f.attach(host, "vm", "--overlay-limit", "4MiB"))
 	for _, origin := range f.Origins { // they stay in touch, but have nothing to give
+		incoming := filepath.Join(origin.Data, "incoming") // or they would mend from the host what that has
+		must.Pass(t, os.RemoveAll(incoming), os.WriteFile(incoming, nil, 0o600))
 		packs, err := filepath.Glob(filepath.Join(origin.Data, "packs", "*"))
 		must.Pass(t, err)
 		for _, pack := range packs {

@@ -208,20 +208,6 @@ func (r *Replica) count(image store.Record) count {
 	return now
 }
 
-// mend asks the other origins for the pieces that an image lacks.
-func (r *Replica) mend(ctx context.Context, image duty, pieces int) {
-	for _, peer := range r.config.Others {
-		if r.Fetch(ctx, peer, image.Record) == nil {
-			if image.recorded {
-				r.scrubbed.mended.Add(int64(pieces))
-				r.config.Log.Warn("repaired damage from another origin; check this disk", "image", image.Name, "pieces", pieces)
-			}
-			r.count(image.Record)
-			return
-		}
-	}
-}
-
 // reportDamage counts the pieces that no origin has supplied, and forgets the images that gc has freed.
 func (r *Replica) reportDamage() {
 	c, damaged, kept := &r.census, map[piece.Name]bool{}, map[piece.Name]bool{}

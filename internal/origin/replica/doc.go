@@ -1,7 +1,8 @@
 // Package replica keeps one origin's copy of the farm's images whole, and supplies it to hosts and to the other origins.
 //
 // Three tasks run. The copier brings the images and profiles that another origin has, and the pieces that a read has found damaged.
-// The census counts which pieces each image lacks, and fetches them. The scrub slowly reads every pack, to find rot while another origin
+// The census counts which pieces each image lacks, and fetches them from another origin or else from the hosts.
+// The scrub slowly reads every pack, to find rot while another origin
 // still has a sound copy. A duty is an image that gc would keep, and that this origin must therefore have whole.
 //
 // # Invariants

@@ -60,7 +60,7 @@ func (r *Replica) proveDuties(ctx context.Context, proof *store.Proof) originapi
 	return result
 }
 
-// Complete asks the other origins for the pieces that list finds lacking in an image. It fails with store.ErrIncomplete if any still are.
+// Complete asks the other origins, and then the hosts, for the pieces that list finds lacking in an image. It fails with store.ErrIncomplete if any still are.
 // Only what a recorded image lacked counts as damage.
 func (r *Replica) Complete(ctx context.Context, image store.Record, recorded bool,
 	list func(context.Context, store.Record) ([]piece.Ref, error),

@@ -23,9 +23,11 @@ import (
 	"swarmboot/internal/origin/precedence"
 	"swarmboot/internal/origin/raftlog"
 	"swarmboot/internal/platform/health"
+	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/longlock"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs"
+	"swarmboot/internal/swarm/grid"
 )
 
 // Member is what a Replica needs of the origin's part in the log.
@@ -44,6 +46,8 @@ type Config struct {
 	Catalog *catalog.Catalog
 	Member  Member
 	Others  iter.Seq2[string, *originclient.Client] // the other origins, by address
+	Hosts   func() []grid.Member
+	Keys    *keys.Ring // for asking the hosts
 	Guests  *precedence.Guests
 	// Recording comes before an image's record is written, and save runs beside that write.
 	Recording func(store.Record) (save func())
@@ -63,6 +67,7 @@ type Replica struct {
 
 	census        census
 	scrubbed      scrubState
+	salvaging     salvaging
 	lackingSpared atomic.Int64    // removed images that gc spares, and that it has yet to copy
 	unreadable    health.Lately   // a piece
 	damaged       chan piece.Name // pieces for the copier to fetch again

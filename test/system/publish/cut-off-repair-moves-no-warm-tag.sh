@@ -8,6 +8,7 @@ judged() { moved || grep -q 'wait until its image is repaired' A.log; }
 farm $A; origin A; pub rc0 --tag latest; ls sA/packs >old; SIZE=32M pub rc1; node 1
 await 60 "$SB" warm rc1 --farm --wait || broken "warming the host"
 stop A
+nft "table ip cut { chain out { type filter hook output priority 0; tcp dport $((PORT + 5)) reject with tcp reset; }; }" || broken nft # or the origin would mend rc1 from the host
 [ "$CONTROL" = 1 ] || find sA/packs -type f | grep -vFf old | xargs rm || broken "deleting the packs"
 origin A; await 60 "$SB" tags latest || broken "the origin does not answer"
 tc qdisc add dev lo root tbf rate 8mbit burst 128k latency 50ms || broken tc
