@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -170,20 +171,29 @@ func (i *interval) publishNext(ctx context.Context) int {
 	return exit
 }
 
-// rotReusedPiece damages a piece of the first release whose surroundings the next one has too, so that both are cut alike there.
-func (i *interval) rotReusedPiece(m *machine) error {
+func (i *interval) rotReusedPiece(m *machine) error { return i.rotReused(firstReused)(m) }
+
+// rotReused damages the first or the last piece of the first release whose surroundings the next one has too, so that both are cut alike there.
+func (i *interval) rotReused(which int) func(*machine) error {
+	return func(m *machine) error { return i.rotOn(m, which) }
+}
+
+func (i *interval) rotOn(m *machine, which int) error {
 	const margin = 2 * piece.MaxPlain
 	old, next := must.Get(io.ReadAll(i.newest().reader())), must.Get(io.ReadAll(i.next.reader()))
-	var stored []byte
 	s := must.Get(store.Open(vfs.OS, m.Data))
 	defer s.Close()
 	first := must.Get(s.Image("rc0"))
-	err := index.New(s, first.Digest, first.Size).Walk(i.t.Context(), piece.Demand, func(piece.Ref, int64, int64) error { return nil }, func(e index.Entry) (err error) {
+	entries, err := index.New(s, first.Digest, first.Size).Lookup(i.t.Context(), piece.Need{}, nil, 0, first.Size)
+	if which == lastReused {
+		slices.Reverse(entries)
+	}
+	var stored []byte
+	for _, e := range entries {
 		if stored == nil && e.Offset > margin && bytes.Contains(next, old[e.Offset-margin:min(first.Size, e.Offset+margin)]) {
-			stored, err = s.Read(e.Ref.Name)
+			stored = must.Get(s.Read(e.Ref.Name))
 		}
-		return err
-	})
+	}
 	for _, path := range must.Get(filepath.Glob(filepath.Join(m.Data, "packs", "*"))) {
 		pack := must.Get(os.ReadFile(path))
 		if at := bytes.Index(pack, stored); stored != nil && at >= 0 {

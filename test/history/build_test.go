@@ -56,6 +56,8 @@ var (
 			`func (s *State) lookUpToBind(word string) (store.Record, error) { if planted == "reuse-name" { return store.Record{}, store.ErrNotFound }`},
 		{"internal/origin/resolve.go", ") resolve(", ") unplantedResolve("},
 		{"internal/origin/replica/prove.go", "lacking, err := list(ctx, image)", `if piece.Plant == "skip-reread" { return nil }; lacking, err := list(ctx, image)`},
+		{"internal/image/store/proof.go", "for allSound = true; ; {", `if d.dealt && piece.Plant == "leave-to-other" { return true, nil }; for allSound = true; ; {`},
+		{"internal/origin/ingest/upload.go", "list := lease.Proof.DamagedOld", `serve.PlantedDelay(u.config.Dir, "rereading"); list := lease.Proof.DamagedOld`},
 		{"internal/origin/ingest/unread.go", "ReadWhole(record store.Record) error {", `ReadWhole(record store.Record) error { if planted == "skip-reread" { return nil }`},
 		{"internal/origin/ingest/finish.go", "u.shelveWithHelp(record); err != nil", `u.shelveWithHelp(record); err != nil && planted != "skip-reread"`},
 		{"internal/origin/ingest/binding.go", ") OfferImage(", ") unplantedOfferImage("},
@@ -95,7 +97,7 @@ var (
 )
 
 // membersPlants are the bugs and faults that origins and witnesses have. The rest are those of hosts or of commands.
-var membersPlants = []string{"forget-spared", "no-trash", "late-move", "reuse-name", "answer-asleep", "names-wait", "drop-change", "deny-change", "skip-reread", "delay",
+var membersPlants = []string{"forget-spared", "no-trash", "late-move", "reuse-name", "answer-asleep", "names-wait", "drop-change", "deny-change", "skip-reread", "leave-to-other", "delay",
 	"trust-copies", "trust-keys", "any-holder"}
 
 // binaries are what most tests share. The folder lasts as long as the package's tests.
