@@ -79,9 +79,6 @@ func (c *Caller) RunOn(ctx context.Context, self string, raw net.Conn, ring *key
 		return err
 	}
 	watch(conn)
-	if r, ok := stream.(*records); ok {
-		r.relays = c.out.batcher != nil
-	}
 	e := newExchange(conn, stream, c.out)
 	c.exchange.Store(e)
 	receive(hello)

@@ -57,7 +57,6 @@ func (s *sealing) next(length int) (cipher.AEAD, []byte, error) {
 type records struct {
 	socket  *socket
 	in, out sealing
-	relays  bool // its pieces come from an origin
 
 	plain  []byte // opened, and not yet read
 	sealed []byte // has arrived; it lies in small or large

@@ -334,9 +334,7 @@ func (c *Client) writePiece(item sendqueue.Item) (int, error) {
 func (c *Client) write(m *wire.Message) error {
 	c.frames = wire.Append(c.frames[:0], m)
 	_, err := c.stream.Write(c.frames)
-	if r, ok := c.stream.(*records); ok && sealOnce && len(m.Data) > 0 {
-		r.writeSealed(m.Name, m.Data)
-	} else if err == nil && len(m.Data) > 0 {
+	if err == nil && len(m.Data) > 0 {
 		_, err = c.stream.Write(m.Data)
 	}
 	return err

@@ -102,10 +102,6 @@ func (d *Decoder) readFrame(m *Message) error {
 		return nil
 	}
 	tail := piece.NewBuffer(int(length))
-	if from, ok := d.From.(PieceReader); ok && m.Kind == Piece {
-		m.Data = tail
-		return from.ReadPiece(m.Name, tail)
-	}
 	if _, err := io.ReadFull(d.From, tail); err != nil {
 		return err
 	}
@@ -136,9 +132,4 @@ func maxTail(kind Kind) uint32 {
 	default:
 		return 0
 	}
-}
-
-// PieceReader is a stream that carries pieces apart from other bytes.
-type PieceReader interface {
-	ReadPiece(name piece.Name, data []byte) error
 }
