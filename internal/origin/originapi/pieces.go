@@ -22,6 +22,8 @@ const (
 	PieceHeader = len(piece.Name{}) + 4
 	// commitBytes is how much of a stream the receiver's death can cost.
 	commitBytes = 512 << 20
+	// commitPieces bounds the memory that very small pieces take until they are committed, which is about 600 bytes each.
+	commitPieces = 1 << 16
 	// verifyBatchBytes is how much of a stream is read, or handed to a verifier, at once. Each hand-over wakes a thread.
 	verifyBatchBytes = 512 << 10
 )
@@ -99,13 +101,14 @@ func (s *verifyBatch) addTo(writer *store.Writer) error {
 	return nil
 }
 
-// receive adds up to commitBytes of pieces, and reports whether the stream has ended.
+// receive adds about commitBytes or commitPieces, and reports whether the stream has ended.
 func receive(writer *store.Writer, stream io.Reader, see func(piece.Name, []byte)) (ended bool, err error) {
 	adding, failed := errgroup.WithContext(context.Background())
 	adding.SetLimit(max(2, runtime.GOMAXPROCS(0)/2)) // one stream leaves cores for guests
-	for bytes := 0; bytes < commitBytes && failed.Err() == nil; {
+	for bytes, pieces := 0, 0; bytes < commitBytes && pieces < commitPieces && failed.Err() == nil; {
 		s := verifyBatches.Get().(*verifyBatch)
 		size, err := s.fill(stream)
+		pieces += len(s.names)
 		for i := 0; see != nil && i < len(s.names); i++ {
 			see(s.names[i], s.pieces[i])
 		}
