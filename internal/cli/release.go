@@ -164,7 +164,7 @@ func (c *releaseFlags) toOrigins(e *env, config publish.Config, options upload.O
 	}
 	defer client.Close()
 	tags, warms := slices.Compact(slices.Sorted(slices.Values(c.Tag))), options.Audience == originapi.Everyone
-	options.Name, options.RereadLater = c.Name, config.Repeatable()
+	options.Name, options.RereadLater, options.Recipes = c.Name, config.Repeatable(), config.Codec == piece.Libzstd
 	if config.Patch == nil {
 		var once sync.Once
 		options.Bootable = func(r store.Record) { once.Do(func() { e.sayBootable(r) }) }

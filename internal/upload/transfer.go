@@ -39,6 +39,7 @@ type transfer struct {
 	streams    []*originclient.Stream    // one for each origin, and then the relays
 	relays     chan *originclient.Stream // those not being written to; nil if the origins pass nothing on
 	route      *route                    // says when to use them
+	recipes    *recipes                  // nil unless pieces may go as recipes
 	sending    sync.WaitGroup            // batches
 	free       chan *batch
 	sent       atomic.Int64
@@ -183,17 +184,22 @@ func (u *transfer) flush() {
 
 // send offers a batch to every origin, and sends what they lack.
 func (u *transfer) send(b *batch) error {
+	defer u.recipes.watch()()
 	lacks, err := askAll(u, func(l originclient.Upload) ([]bool, error) { return l.On(u.bulk).Offer(u.ctx, b.names) })
 	if err != nil {
 		return err
 	}
-	allLack, newBytes := make([]bool, len(b.names)), 0
+	allLack := make([]bool, len(b.names))
 	for i := range allLack {
 		allLack[i] = !slices.ContainsFunc(lacks, func(lacks []bool) bool { return lacks != nil && !lacks[i] })
-		if allLack[i] {
-			newBytes += len(b.frames[i])
-		} else if !b.contents[i].IsIn(b.frames[i][originapi.PieceHeader:]) { // some origin will not see this one
+		if !allLack[i] && !b.contents[i].IsIn(b.frames[i][originapi.PieceHeader:]) { // some origin will not see this one
 			return store.ErrMiscoded
+		}
+	}
+	b, newBytes := u.shorten(b, allLack), 0
+	for i, frame := range b.frames {
+		if allLack[i] {
+			newBytes += len(frame)
 		}
 	}
 	relay := u.relays != nil && u.route.relays()

@@ -31,6 +31,9 @@ type Options struct {
 	// If a piece proves damaged on all of them, Finish fails with store.ErrIncomplete, and another upload must bring it.
 	// An early upload has them read as it finds them.
 	RereadLater bool
+	// Recipes lets new pieces of the default codec leave out the blocks that the origins have, if RereadLater is in effect.
+	// If one does not give its piece, the upload fails in the same way.
+	Recipes bool
 	// Early binds the name before the pieces are sent, so guests boot during the upload. It is off by default, since their reads
 	// then wait for a publisher that has died. Turn it on if much of an image is new, or the link is slow. See journal/early-publish.md.
 	Early bool
@@ -83,6 +86,9 @@ func Start(ctx context.Context, client *originclient.Client, options Options) (*
 		u.staged = errors.Is(err, store.ErrNotFound)
 	}
 	unread := u.staged && !options.Early // which binds its name before the end
+	if unread && options.Recipes {
+		t.allowRecipes()
+	}
 	u.finds = newFindQueue(func(contents []store.Content) []store.Found { return t.find(contents, unread) })
 	if options.Early {
 		u.early, err = t.startEarly()

@@ -103,10 +103,7 @@ func (l *local) Get(ctx context.Context, ref piece.Ref, need piece.Need) ([]byte
 }
 
 func (l *local) Add(name piece.Name, stored []byte, content store.Content) error {
-	if !content.IsIn(stored) {
-		return store.ErrMiscoded
-	}
-	return l.writer.AddEncoded(name, stored, content)
+	return l.writer.AddMade(name, stored, content)
 }
 
 func (l *local) ReadAhead(earlier piece.Name) {

@@ -15,7 +15,7 @@ import (
 )
 
 // ownFolders includes the one in which an origin keeps boot profiles.
-var ownFolders = []string{packsDir, imagesDir, removedDir, incomingDir, reserveDir, checkedDir, sumsDir, samplesDir, tableDir, usesDir, "profiles"}
+var ownFolders = []string{packsDir, imagesDir, removedDir, incomingDir, reserveDir, checkedDir, sumsDir, endsDir, samplesDir, tableDir, usesDir, "profiles"}
 
 // Claim makes a store, if need be, and keeps other origins out of it until release.
 // Publishers and verify may work beside the origin.

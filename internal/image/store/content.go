@@ -40,8 +40,13 @@ func Describe(plain []byte) Content {
 func (c Content) IsIn(stored []byte) bool {
 	buf := piece.NewBuffer(piece.BufferSize)
 	defer piece.Recycle(buf)
+	_, sound := c.decode(buf, stored)
+	return sound
+}
+
+func (c Content) decode(buf, stored []byte) (plain []byte, sound bool) {
 	plain, err := piece.Decode(buf, stored)
-	return err == nil && xxh3.Hash128(plain).Bytes() == c.Hint
+	return plain, err == nil && xxh3.Hash128(plain).Bytes() == c.Hint
 }
 
 // Tally stands for a piece with this content, in a sum by which two parties compare what they saw in many pieces.

@@ -79,6 +79,7 @@ type Store struct {
 	loosened       atomic.Int64   // see WithSpareRoom
 	recordingCheck longlock.Mutex // held while a check record is written
 	writers        sync.Map       // set of *Writer
+	donors         sharedDonors
 	samples        samples
 	rereader       rereader
 	records        recordCache

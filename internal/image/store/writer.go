@@ -41,6 +41,7 @@ type Writer struct {
 
 	mu    sync.Mutex
 	added map[key]incoming
+	ends  []byte      // see endsDir
 	packs []*openPack // all that are in incomingDir
 	idle  []*openPack // unfinished, and not being appended to
 	err   error       // once set, nothing more is added
@@ -107,7 +108,20 @@ func (w *Writer) Add(name piece.Name, stored []byte) error {
 	var content Content
 	if plain, err := piece.Decode(buf, stored); err == nil { // one in a newer codec can still be served
 		content = Describe(plain)
+		w.noteEnds(name, plain)
 	}
+	return w.AddEncoded(name, stored, content)
+}
+
+// AddMade is Add for a caller that has itself encoded and hashed the piece. It fails with ErrMiscoded unless that has the content.
+func (w *Writer) AddMade(name piece.Name, stored []byte, content Content) error {
+	buf := piece.NewBuffer(piece.BufferSize)
+	defer piece.Recycle(buf)
+	plain, sound := content.decode(buf, stored)
+	if !sound {
+		return ErrMiscoded
+	}
+	w.noteEnds(name, plain)
 	return w.AddEncoded(name, stored, content)
 }
 
@@ -230,6 +244,7 @@ func (w *Writer) Commit() error {
 			s.writeCheckRecord(&pack{name: p.name}, stamp, time.Now())
 		}
 	}
+	s.writeEnds(w.ends)
 	_, err = s.refresh()
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -77,8 +78,9 @@ type Uploads struct {
 	config Config
 	ctx    context.Context // ends when the origin stops
 
-	leases  leaseTable
-	finding *semaphore.Weighted // leaves half of the cores to guests
+	leases    leaseTable
+	finding   *semaphore.Weighted // leaves half of the cores to guests
+	crowdedAt atomic.Int64        // see crowdedTime; in Unix nanoseconds
 
 	unread     sync.Map // the store.Record, by name, of each image that was recorded before it was reread
 	unreadFile unreadFile

@@ -37,6 +37,7 @@ type publish struct {
 	ctx     context.Context // ends with the lease
 	sent    func()          // says that it has no more pieces to send
 	dealing sync.Once
+	donors  func() *store.Donors            // loaded only for a publish that asks for plans
 	lender  atomic.Pointer[lender]          // nil unless the publish is early
 	readied atomic.Pointer[originapi.Ready] // what the store was last found to have of the image, which the lease keeps
 }
@@ -80,7 +81,7 @@ func (u *Uploads) Lease(w http.ResponseWriter, r *http.Request) error {
 	}
 	defer held.Close()
 	held.Proof.Yield = u.config.Guests.Yield
-	if _, taken := u.leases.open.LoadOrStore(id, &publish{Lease: held, ctx: r.Context(), sent: sent}); taken {
+	if _, taken := u.leases.open.LoadOrStore(id, &publish{Lease: held, ctx: r.Context(), sent: sent, donors: sync.OnceValue(u.config.Store.Donors)}); taken {
 		return serve.Refused("another publish has this lease")
 	}
 	defer u.leases.open.Delete(id)

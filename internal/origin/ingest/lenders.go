@@ -98,7 +98,7 @@ func (l *lender) keep(ctx context.Context, st *store.Store) {
 	defer pieces.Close()
 	storing.Go(func() {
 		defer stream.Close()
-		_, _ = originapi.StorePieces(st, stream, nil) // the upload meets any failure
+		_, _ = originapi.StorePieces(st, stream, originapi.Watcher{}) // the upload meets any failure
 	})
 	for ctx.Err() == nil {
 		select {

@@ -98,7 +98,7 @@ func (c *Client) copyBatch(ctx context.Context, origin string, st *store.Store, 
 		return err
 	}
 	defer body.Close()
-	if _, err := originapi.StorePieces(st, body, nil); err != nil {
+	if _, err := originapi.StorePieces(st, body, originapi.Watcher{}); err != nil {
 		return c.unreachable(origin, err)
 	}
 	return nil

@@ -64,6 +64,11 @@ func (u Upload) Offer(ctx context.Context, names []piece.Name) ([]bool, error) {
 	return askAbout[[]bool](ctx, u, originapi.PathOffer, names)
 }
 
+// Plans says which blocks of some pieces the origin has. One of an older release refuses the request.
+func (u Upload) Plans(ctx context.Context, blocks originapi.Blocks) (originapi.Plans, error) {
+	return call[originapi.Plans](ctx, u.client, u.origin, u.path(originapi.PathPlans), blocks)
+}
+
 // askAbout expects an answer for each of some pieces.
 // The lists are long, and encoding/json would take a twentieth of a next release's time over them.
 func askAbout[Answers ~[]A, Questions ~[]Q, A, Q any](ctx context.Context, u Upload, path string, questions Questions) (answers Answers, _ error) {

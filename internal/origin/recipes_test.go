@@ -1,0 +1,130 @@
+package origin
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/publish"
+	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/originclient"
+	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/longlock"
+	"swarmboot/internal/upload"
+	"swarmboot/test/bubble"
+	"swarmboot/test/must"
+)
+
+const rebuildBytes = 40 << 20 // well above what is under way before a link shows as slow
+
+// rebuilt changes one block in every piece, or nearly.
+func rebuilt(image []byte) []byte {
+	image = slices.Clone(image)
+	for at := 0; at < len(image); at += 12 * piece.BlockSize {
+		image[at+100]++
+	}
+	return image
+}
+
+// inTurns has an upload's callers take turns, since on a slow link the upload's own locks would stop the clock.
+type inTurns struct {
+	*upload.Upload
+	adding, finding *longlock.Mutex
+}
+
+func (l inTurns) Add(name piece.Name, stored []byte, content store.Content) error {
+	l.adding.Lock()
+	defer l.adding.Unlock()
+	return l.Upload.Add(name, stored, content)
+}
+
+func (l inTurns) Find(contents ...store.Content) []store.Found {
+	l.finding.Lock()
+	defer l.finding.Unlock()
+	return l.Upload.Find(contents...)
+}
+
+// sendRebuild returns the bytes that went to the origins.
+func (r *rig) sendRebuild(ctx context.Context, client *originclient.Client, image []byte, slow bool, codec piece.Codec) (sent int64, err error) {
+	var u *upload.Upload
+	for _, s := range r.origins {
+		s.gate.slow.Store(slow)
+	}
+	_, err = publish.Run(ctx, publish.Config{Stream: bytes.NewReader(image), Name: "next", Codec: codec,
+		To: func(ctx context.Context) (_ publish.Destination, err error) {
+			u, err = upload.Start(ctx, client, upload.Options{Name: "next", RereadLater: true, Recipes: true})
+			time.Sleep(time.Millisecond) // until the origins have said whether they take recipes
+			return inTurns{u, new(longlock.Mutex), new(longlock.Mutex)}, err
+		}})
+	return u.Sent(), err
+}
+
+func TestARebuildGoesAsRecipesOnlyWhereThatIsSafeAndPays(t *testing.T) {
+	old := randomImage(1, rebuildBytes)
+	next := rebuilt(old)
+	for name, c := range map[string]struct {
+		slow, short bool
+		role        keys.Role
+		prefix      string
+		prepare     func(*rig)
+	}{
+		"a slow link":   {slow: true, short: true, role: keys.Publisher, prepare: func(r *rig) { r.origins[1].restart() }},
+		"a quick link":  {role: keys.Publisher},
+		"a contributor": {slow: true, role: keys.Contributor, prefix: "n"}, // Plans would name other images' pieces.
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				r := newRig(t, 2)
+				_, _, err := uploadToAll(t.Context(), r.client(keys.Publisher), "old", old)
+				must.Pass(t, err)
+				if c.prepare != nil {
+					c.prepare(r)
+				}
+				ring := must.Get(r.ring.IssueTo(keys.Holder{Role: c.role, Prefix: c.prefix}))
+				client := must.Get(originclient.NewClient([]string{r.origins[0].addr, r.origins[1].addr}, ring, c.role))
+				defer client.Close()
+				sent := must.Get(r.sendRebuild(t.Context(), client, next, c.slow, 0))
+				if short := sent < int64(len(next))*3/4; short != c.short || !r.origins[0].has("next") || !r.origins[1].has("next") {
+					t.Errorf("%d bytes went for an image of %d", sent, len(next))
+				}
+			})
+		})
+	}
+}
+
+func TestNoRecipeNeedsADonorThatOneOriginLacks(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r, old := newRig(t, 2), randomImage(1, rebuildBytes)
+		r.publish("introduces-the-origins", tinyImage)
+		writer := must.Get(r.origins[0].store.NewWriter())
+		for plain := range slices.Chunk(old, 12*piece.BlockSize) {
+			stored := piece.Raw.Encode(nil, plain)
+			must.Pass(t, writer.Add(piece.Sum(stored), stored))
+		}
+		must.Pass(t, writer.Commit())
+		must.Get(r.sendRebuild(t.Context(), r.client(keys.Publisher), rebuilt(old), true, 0))
+		if !r.origins[1].has("next") {
+			t.Error("the other origin lacks the image")
+		}
+	})
+}
+
+// The origins compress with the default codec, so here no recipe gives its piece.
+func TestARecipeThatMisleadsBindsNoNameAndAsksForARepeat(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r, old := newRig(t, 2), randomImage(1, rebuildBytes)
+		for block := range slices.Chunk(old, piece.BlockSize) {
+			clear(block[3000:])
+		}
+		client := r.client(keys.Publisher)
+		_, _, err := uploadToAll(t.Context(), client, "old", old)
+		must.Pass(t, err)
+		_, err = r.sendRebuild(t.Context(), client, rebuilt(old), true, piece.LZ4)
+		wantError(t, err, store.ErrIncomplete)
+		_, _, err = uploadToAll(t.Context(), client, "next", old) // other bytes
+		must.Pass(t, err)
+	})
+}

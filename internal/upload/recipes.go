@@ -1,0 +1,129 @@
+package upload
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/recipe"
+	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/origin/originclient"
+)
+
+const (
+	// slowBatch is how long a batch is under way, among the others, on a link of about 2 Gb/s. On a faster one, a piece is
+	// sent sooner than an origin could compress it again.
+	slowBatch = 60 * time.Millisecond
+	// recipeBatches go as recipes after a slow batch. They are then quick, and so say nothing of the link.
+	recipeBatches = 128
+	// leastStored is the size from which a recipe can save more than its plan takes.
+	leastStored = 2 << 10
+)
+
+// recipes shortens a transfer's batches while the links are slow. It saves processor time otherwise. See journal/fewer-bytes.md.
+type recipes struct {
+	credit atomic.Int64 // batches that are still to be shortened
+	turn   atomic.Uint64
+	usable atomic.Bool // every origin takes recipes from this program and key
+}
+
+func (u *transfer) allowRecipes() {
+	u.recipes = new(recipes)
+	u.background.Go(func() {
+		_, err := originclient.AtOnce(u.remaining().Origins(), func(origin string) (none struct{}, _ error) {
+			plans, err := u.lease(origin).Plans(u.dealWith(u.ctx, origin), nil)
+			if err == nil && plans.Encoder != recipe.Encoder() {
+				return none, errors.ErrUnsupported
+			}
+			return none, err
+		})
+		u.recipes.usable.Store(err == nil)
+	})
+}
+
+// watch times a batch until the call of done. The recipes may be nil.
+func (r *recipes) watch() (done func() bool) {
+	if r == nil {
+		return func() bool { return false }
+	}
+	return time.AfterFunc(slowBatch, func() { r.credit.Store(recipeBatches) }).Stop
+}
+
+// shorten returns the batch with recipes in place of some of the chosen pieces. After any failure, the pieces go whole.
+func (u *transfer) shorten(b *batch, chosen []bool) *batch {
+	if u.recipes == nil || u.recipes.credit.Add(-1) < 0 || !u.recipes.usable.Load() {
+		return b
+	}
+	buf := piece.NewBuffer(piece.BufferSize)
+	defer piece.Recycle(buf)
+	plain := func(i int) []byte {
+		plain, _ := piece.Decode(buf, b.frames[i][originapi.PieceHeader:]) // The origin reports a piece that does not decode.
+		return plain
+	}
+	var asked []int
+	var blocks originapi.Blocks
+	for i, frame := range b.frames {
+		if chosen[i] && len(frame) >= leastStored {
+			asked, blocks = append(asked, i), append(blocks, recipe.Hashes(plain(i)))
+		}
+	}
+	plans := u.plans(blocks)
+	if len(plans) == 0 {
+		return b
+	}
+	short := &batch{names: b.names, contents: b.contents, data: make([]byte, 0, len(b.data))}
+	for i, frame := range b.frames {
+		start := len(short.data)
+		short.data = append(short.data, frame...)
+		if at, found := slices.BinarySearch(asked, i); found && len(plans[at].Donors) > 0 {
+			if made, err := plans[at].Recipe(plain(i)); err == nil && len(made) < len(frame)*7/8-originapi.PieceHeader {
+				short.data = originapi.AppendRecipe(short.data[:start], b.names[i], made)
+			}
+		}
+		short.frames = append(short.frames, short.data[start:])
+	}
+	return short
+}
+
+// plans asks the origins in turn. It keeps only the plans whose donors every origin has just read, and now spares from gc.
+func (u *transfer) plans(blocks originapi.Blocks) []recipe.Plan {
+	origins := u.remaining().Origins()
+	if len(blocks) == 0 || len(origins) == 0 {
+		return nil
+	}
+	origin := origins[u.recipes.turn.Add(1)%uint64(len(origins))]
+	answer, err := u.lease(origin).Plans(u.dealWith(u.ctx, origin), blocks)
+	if err != nil || len(answer.Plans) != len(blocks) {
+		return nil
+	}
+	plans, places := make([]recipe.Plan, len(blocks)), map[piece.Name]int{}
+	var donors []piece.Name
+	for i, data := range answer.Plans {
+		if plans[i], _, err = recipe.Parse(data); err != nil {
+			return nil
+		}
+		for _, name := range plans[i].Donors {
+			if _, listed := places[name]; !listed {
+				places[name], donors = len(donors), append(donors, name)
+			}
+		}
+	}
+	if len(donors) == 0 {
+		return nil
+	}
+	lacks, err := askAll(u, func(l originclient.Upload) ([]bool, error) { return l.Offer(u.ctx, donors) })
+	if err != nil {
+		return nil
+	}
+	isLacked := func(name piece.Name) bool {
+		return slices.ContainsFunc(lacks, func(lacks []bool) bool { return lacks != nil && lacks[places[name]] })
+	}
+	for i, plan := range plans {
+		if slices.ContainsFunc(plan.Donors, isLacked) {
+			plans[i] = recipe.Plan{}
+		}
+	}
+	return plans
+}
