@@ -69,9 +69,8 @@ func TestARebuildGoesAsRecipesOnlyWhereThatIsSafeAndPays(t *testing.T) {
 		slow, short bool
 		role        keys.Role
 		prefix      string
-		prepare     func(*rig)
 	}{
-		"a slow link":   {slow: true, short: true, role: keys.Publisher, prepare: func(r *rig) { r.origins[1].restart() }},
+		"a slow link":   {slow: true, short: true, role: keys.Publisher},
 		"a quick link":  {role: keys.Publisher},
 		"a contributor": {slow: true, role: keys.Contributor, prefix: "n"}, // Plans would name other images' pieces.
 	} {
@@ -80,9 +79,6 @@ func TestARebuildGoesAsRecipesOnlyWhereThatIsSafeAndPays(t *testing.T) {
 				r := newRig(t, 2)
 				_, _, err := uploadToAll(t.Context(), r.client(keys.Publisher), "old", old)
 				must.Pass(t, err)
-				if c.prepare != nil {
-					c.prepare(r)
-				}
 				ring := must.Get(r.ring.IssueTo(keys.Holder{Role: c.role, Prefix: c.prefix}))
 				client := must.Get(originclient.NewClient([]string{r.origins[0].addr, r.origins[1].addr}, ring, c.role))
 				defer client.Close()
