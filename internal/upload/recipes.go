@@ -13,11 +13,11 @@ import (
 )
 
 const (
-	// slowBatch is how long a batch is under way, among the others, on a link of about 2 Gb/s. On a faster one, a piece is
+	// slowBatch is how long a batch waits to be written, behind the others, on a link of about 2 Gb/s. On a faster one, a piece is
 	// sent sooner than an origin could compress it again.
 	slowBatch = 60 * time.Millisecond
-	// recipeBatches go as recipes after a slow batch. They are then quick, and so say nothing of the link.
-	recipeBatches = 128
+	// recipeBatches go as recipes after a slow batch. They may then be quick only because they are short.
+	recipeBatches = 32
 	// leastStored is the size from which a recipe can save more than its plan takes.
 	leastStored = 2 << 10
 )
@@ -43,7 +43,7 @@ func (u *transfer) allowRecipes() {
 	})
 }
 
-// watch times a batch until the call of done. The recipes may be nil.
+// watch times the writing of a batch, until the call of done. The recipes may be nil.
 func (r *recipes) watch() (done func() bool) {
 	if r == nil {
 		return func() bool { return false }

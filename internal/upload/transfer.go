@@ -184,7 +184,6 @@ func (u *transfer) flush() {
 
 // send offers a batch to every origin, and sends what they lack.
 func (u *transfer) send(b *batch) error {
-	defer u.recipes.watch()()
 	lacks, err := askAll(u, func(l originclient.Upload) ([]bool, error) { return l.On(u.bulk).Offer(u.ctx, b.names) })
 	if err != nil {
 		return err
@@ -205,6 +204,7 @@ func (u *transfer) send(b *batch) error {
 	relay := u.relays != nil && u.route.relays()
 	relayed := func(i int) bool { return relay && allLack[i] }
 	defer u.route.passed(newBytes)
+	defer u.recipes.watch()()
 	var writing sync.WaitGroup
 	defer writing.Wait()
 	for o := range u.origins {
