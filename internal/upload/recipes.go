@@ -101,7 +101,8 @@ func (u *transfer) plans(blocks originapi.Blocks) []recipe.Plan {
 	plans, places := make([]recipe.Plan, len(blocks)), map[piece.Name]int{}
 	var donors []piece.Name
 	for i, data := range answer.Plans {
-		if plans[i], _, err = recipe.Parse(data); err != nil {
+		plans[i], _, err = recipe.Parse(data)
+		if err != nil {
 			return nil
 		}
 		for _, name := range plans[i].Donors {

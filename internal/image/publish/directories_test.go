@@ -102,7 +102,8 @@ func TestADeltaRecutsThePieceBeforeAChangedDirectory(t *testing.T) {
 		in := &input{Input: source.Of("", sparseDisk(after), base.Size, nil), cutting: base.Cutting,
 			delta: &delta{newBaseImage(t.Context(), to, base), []index.Range{{Offset: at, Length: piece.BlockSize}}}}
 		digest, _, err := encode(t.Context(), in, newPieceMaker(to, piece.Libzstd, nil), nil)
-		if to.Close(); err != nil || digest != whole.Digest {
+		to.Close()
+		if err != nil || digest != whole.Digest {
 			t.Fatalf("a change at %d gives %v and %v, and a whole reading %v", at, digest, err, whole.Digest)
 		}
 	}

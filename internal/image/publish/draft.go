@@ -88,7 +88,8 @@ func (to draftedDestination) Find(contents ...store.Content) []store.Found {
 	d.mu.RLock()
 	for i, content := range contents {
 		p, held := d.pieces[content.Hash]
-		if finds[i] = (store.Found{Ref: p.ref, Held: held}); !held {
+		finds[i] = store.Found{Ref: p.ref, Held: held}
+		if !held {
 			unknown = append(unknown, content)
 		}
 	}

@@ -115,9 +115,13 @@ func (f *follower) look(ctx context.Context, in *input) {
 	for at := int64(0); at < in.Size; at += partBytes {
 		if f.found[at] {
 			continue
-		} else if next := in.Disk.NextData(at); next == in.Size {
+		}
+		next := in.Disk.NextData(at)
+		if next == in.Size {
 			break
-		} else if at = next - next%partBytes; !f.found[at] {
+		}
+		at = next - next%partBytes
+		if !f.found[at] {
 			f.found[at], f.due = true, append(f.due, at)
 		}
 	}

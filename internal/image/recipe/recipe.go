@@ -98,7 +98,8 @@ func Parse(data []byte) (p Plan, rest []byte, _ error) {
 		p.Donors[i], rest = piece.Name(rest), rest[nameBytes:]
 	}
 	for i := range p.Blocks {
-		if p.Blocks[i], rest = (Place{rest[0], rest[1]}), rest[2:]; int(p.Blocks[i].Donor) > len(p.Donors) {
+		p.Blocks[i], rest = Place{rest[0], rest[1]}, rest[2:]
+		if int(p.Blocks[i].Donor) > len(p.Donors) {
 			return p, nil, ErrMalformed
 		}
 	}
@@ -172,10 +173,12 @@ func (c *Cook) Make(buf []byte, name piece.Name, recipe []byte) ([]byte, error) 
 		from := sent
 		if place.Donor == 0 {
 			sent = sent[min(len(sent), piece.BlockSize):]
-		} else if from, err = c.Donor(plan.Donors[place.Donor-1]); err != nil {
-			return nil, err
+		} else {
+			from, err = c.Donor(plan.Donors[place.Donor-1])
 		}
-		if len(from) < (int(place.Block)+1)*piece.BlockSize {
+		if err != nil {
+			return nil, err
+		} else if len(from) < (int(place.Block)+1)*piece.BlockSize {
 			return nil, ErrMalformed
 		}
 		plain = append(plain, from[int(place.Block)*piece.BlockSize:][:piece.BlockSize]...)

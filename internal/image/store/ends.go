@@ -63,9 +63,12 @@ func (s *Store) listEnds() (newest, surplus []string) {
 	room := maxEnds
 	for _, name := range slices.Backward(names) {
 		_, suffix, _ := strings.Cut(name, ".ends")
-		if count, err := strconv.Atoi(suffix); err != nil || count <= 0 {
+		count, err := strconv.Atoi(suffix)
+		if err != nil || count <= 0 {
 			continue // not the store's own
-		} else if room -= min(count, maxEnds); room >= 0 {
+		}
+		room -= min(count, maxEnds)
+		if room >= 0 {
 			newest = append(newest, name)
 		} else {
 			surplus = append(surplus, name)

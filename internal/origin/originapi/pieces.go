@@ -109,7 +109,8 @@ func (s *verifyBatch) fill(stream io.Reader) (size int, err error) {
 			return size, err
 		}
 		s.names, s.pieces, size = append(s.names, name), append(s.pieces, stored), size+len(stored)
-		if s.recipes = append(s.recipes, flags == recipeBit); flags == recipeBit {
+		s.recipes = append(s.recipes, flags == recipeBit)
+		if flags == recipeBit {
 			recipes++
 		}
 	}
@@ -123,7 +124,8 @@ func (s *verifyBatch) addTo(st *store.Store, writer *store.Writer) (err error) {
 	for i, name := range s.names {
 		stored := s.pieces[i]
 		if s.recipes[i] {
-			if stored, err = cook.Make(buf, name, stored); err != nil {
+			stored, err = cook.Make(buf, name, stored)
+			if err != nil {
 				return fmt.Errorf("the upload is %w, since piece %s must be sent whole: %v", store.ErrIncomplete, name, err) //nolint:errorlint // the cause is not the upload's
 			}
 		}
@@ -153,7 +155,8 @@ func receive(st *store.Store, writer *store.Writer, stream io.Reader, watcher Wa
 			defer verifyBatches.Put(s)
 			return s.addTo(st, writer)
 		})
-		if waited += time.Since(began); time.Since(since) >= CrowdPeriod {
+		waited += time.Since(began)
+		if time.Since(since) >= CrowdPeriod {
 			if 2*waited > time.Since(since) && watcher.Crowded != nil {
 				watcher.Crowded()
 			}
