@@ -78,7 +78,7 @@ func (h *host) WakeAt(at time.Duration) {
 func (h *host) Dial(addr string, _ bool)          { h.calls[addr] = dial(h, h.farm.machines[addr]) }
 func (h *host) Send(addr string, m *wire.Message) { h.calls[addr].request(*m) }
 
-func (h *host) Acknowledged(addr string) bool {
+func (h *host) Acknowledged(addr string, _ time.Duration) bool {
 	peer := h.farm.machines[addr]
 	return h.canSendTo(peer) && peer.canSendTo(&h.machine)
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"swarmboot/internal/platform/gate"
 	"swarmboot/internal/platform/keys"
@@ -50,10 +51,10 @@ func (c *Caller) Send(m *wire.Message) {
 	}
 }
 
-// Acknowledged reports that the link is connected, and that TCP is not retransmitting on it.
-func (c *Caller) Acknowledged() bool {
+// Acknowledged reports that the link is connected, and that TCP is not retransmitting on it or has had data within that time.
+func (c *Caller) Acknowledged(within time.Duration) bool {
 	socket := c.socket.Load()
-	return socket != nil && socket.acknowledged()
+	return socket != nil && socket.acknowledged(within)
 }
 
 // Run dials addr and hands each message to receive, starting with a Hello, until the link

@@ -197,14 +197,14 @@ func (s *socket) backlog() (atCard, inSocket int) {
 	return atCard, inSocket
 }
 
-// acknowledged reports that the socket is open, and that TCP can send on it without retransmitting or has had data in the last second.
-func (s *socket) acknowledged() (ok bool) {
+// acknowledged reports that the socket is open, and that TCP can send on it without retransmitting or has had data within that time.
+func (s *socket) acknowledged(within time.Duration) (ok bool) {
 	s.control(func(fd int) {
 		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 		if err == nil {
 			// Once its own address or its route has gone, a socket sends nothing, and so has nothing to retransmit.
 			unsendable := info.Probes > 0 && info.Notsent_bytes > 0 && info.Snd_wnd > 0
-			ok = info.Retransmits == 0 && !unsendable || info.Last_data_recv < 1000
+			ok = info.Retransmits == 0 && !unsendable || int64(info.Last_data_recv) < within.Milliseconds()
 		}
 	})
 	return ok

@@ -60,7 +60,7 @@ func (s *Scheduler) askNext(f *fetch) {
 }
 
 // choose goes down the list: the row's delegate, a known holder, the rest of the route, perhaps the next root,
-// the origins or a gateway, a search of the other rows, which moves up if there is no way to an origin, and last a sweep of all hosts.
+// the origins or a gateway, a search of the other rows, and last a sweep of all hosts.
 func (s *Scheduler) choose(f *fetch) (*peer, wire.Mode) {
 	if p, mode := s.shortCut(f); p != nil {
 		return p, mode
@@ -73,11 +73,6 @@ func (s *Scheduler) choose(f *fetch) (*peer, wire.Mode) {
 	}
 	if p := s.holder(f); p != nil {
 		return p, wire.Held
-	}
-	if len(f.readers) > 0 && !slices.ContainsFunc(s.peers.origins, func(p *peer) bool { return p.failures == 0 }) && s.hops() == noWay {
-		if p := s.search(f); p != nil {
-			return p, wire.Held
-		}
 	}
 	if p := s.firstWorthAsking(f, f.route); p != nil {
 		return p, wire.Routed
@@ -96,7 +91,7 @@ func (s *Scheduler) choose(f *fetch) (*peer, wire.Mode) {
 	if len(f.readers) == 0 || s.countsOnGateway(f) {
 		return nil, 0
 	}
-	if p := s.search(f); p != nil {
+	if p := s.firstWorthAsking(f, s.counterparts); p != nil { // each knows what its row holds
 		return p, wire.Held
 	}
 	return s.nextInSweep(f), wire.Held
@@ -111,17 +106,6 @@ func (f *fetch) untried(p *peer) bool { return !slices.Contains(f.tried, p) && f
 func (s *Scheduler) firstWorthAsking(f *fetch, addrs []string) *peer {
 	for _, addr := range addrs {
 		if p := s.peer(addr); s.worthAsking(f, p) {
-			return p
-		}
-	}
-	return nil
-}
-
-// search returns a host of another row, which knows what its row holds. Hosts on the route are
-// left to be asked in the usual way, since they may be able to reach an origin.
-func (s *Scheduler) search(f *fetch) *peer {
-	for _, addr := range s.counterparts {
-		if p := s.peer(addr); s.worthAsking(f, p) && !slices.Contains(f.route, addr) {
 			return p
 		}
 	}

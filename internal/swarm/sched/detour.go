@@ -76,7 +76,7 @@ func (s *Scheduler) gateway(f *fetch) *peer {
 	if len(gateways) == 0 {
 		return nil
 	}
-	return gateways[grid.Origin(f.ref.Name.Key(), len(gateways))]
+	return gateways[grid.Origin(f.ref.Route(), len(gateways))]
 }
 
 // countsOnGateway reports that a gateway may yet send the piece. Its refusal may mean only that its way is changing, so it gets several rounds.

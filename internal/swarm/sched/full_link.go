@@ -27,8 +27,8 @@ func (s *Scheduler) watchOwnLink() {
 	}
 }
 
-// shortOfLink reports that the link has no room for relaying, and that the origins can do without this host.
-func (s *Scheduler) shortOfLink() bool { return s.now-s.ownLink.shortAt < queueMemory && !s.cutOff() }
+// shortOfLink reports that the link has no room for relaying.
+func (s *Scheduler) shortOfLink() bool { return s.now-s.ownLink.shortAt < queueMemory }
 
 // commonQueue is the least that any peer's latest answer queued. It is put down to this host's link only if several have answered.
 func (s *Scheduler) commonQueue() time.Duration {

@@ -40,9 +40,7 @@ func (s *Scheduler) hedge(f *fetch) {
 		s.probeOrigins()
 		p = s.spareOrigin(f)
 	} else if s.hedgeIsDue(f, s.shortestQueue(nil)) && s.hopeful(f) && !s.queuedBehindOthers(f) {
-		if p = s.gateway(f); p == nil || !f.guestWaits {
-			p, mode = s.choose(f)
-		}
+		p, mode = s.choose(f)
 	}
 	if p != nil && s.affords(f) {
 		s.ask(f, p, mode)

@@ -30,6 +30,7 @@ const (
 
 func (s *Scheduler) dial(p *peer) {
 	p.state, p.subscribed, p.pinged, p.path = dialling, false, false, pace.Path{}
+	p.testedAt = s.now
 	s.world.Dial(p.addr, p.origin)
 }
 
@@ -80,6 +81,8 @@ func (s *Scheduler) dueAt(p *peer) time.Duration {
 		return p.brokeAt + min(p.backOff, prompt+s.slack)
 	case p.state == broken:
 		return p.brokeAt + p.backOff
+	case p.state == dialling && p.origin && s.behind && !s.crawling(): // TCP backs off in a handshake too
+		return p.testedAt + maxRedial + lagWeight*s.slack
 	case p.state != linked: // a dial has its own time limit
 		return -never
 	case p.pinged:
@@ -99,7 +102,7 @@ func (s *Scheduler) tend(p *peer) {
 		s.world.HangUp(p.addr)
 	case p.state == broken || p.state == unlinked:
 		s.dial(p)
-	case p.pinged:
+	case p.pinged || p.state == dialling:
 		s.testPath(p)
 	default:
 		s.ping(p)
@@ -110,8 +113,8 @@ func (s *Scheduler) tend(p *peer) {
 // handshakes would slow it further. One more message shows by the next test whether the path still works.
 // That cancels nothing, so that it gets no answer: a second pong would pass for the next ping's, and make a full link seem quick.
 func (s *Scheduler) testPath(p *peer) {
-	silent := s.now - max(p.pingedAt, p.lastHeard)
-	if s.world.Acknowledged(p.addr) && silent < stuckAfter {
+	stuck := p.state == linked && s.now-max(p.pingedAt, p.lastHeard) >= stuckAfter
+	if s.world.Acknowledged(p.addr, deadAfter) && !stuck {
 		p.testedAt = s.now
 		s.send(p, wire.Message{Kind: wire.Cancel})
 		return

@@ -29,14 +29,15 @@ func (s *Scheduler) queueAt(p *peer) time.Duration {
 }
 
 // shortestQueue is that of the least busy origin but one. If no other is trusted, that one has only its own word to go by.
+// A path that fails has no queue, so two origins that are cut off together do not excuse each other.
 func (s *Scheduler) shortestQueue(but *peer) time.Duration {
 	shortest := time.Duration(-1)
 	for _, p := range s.peers.origins {
-		if p != but && s.trusted(p) && (shortest < 0 || s.queueAt(p) < shortest) {
+		if p != but && s.trusted(p) && !p.pathFails && (shortest < 0 || s.queueAt(p) < shortest) {
 			shortest = s.queueAt(p)
 		}
 	}
-	if shortest < 0 && but != nil {
+	if shortest < 0 && but != nil && !but.pathFails {
 		shortest = s.queueAt(but)
 	}
 	return max(shortest, s.ownLink.queue)

@@ -26,8 +26,8 @@ type World interface {
 	HangUp(addr string)
 	// Send queues a message on a link that is up or being dialled. It does not keep m.
 	Send(addr string, m *wire.Message)
-	// Acknowledged reports whether a link's path works: bytes are coming in, or the other end's kernel takes what is sent.
-	Acknowledged(addr string) bool
+	// Acknowledged reports whether a link's path works: bytes have come in within that time, or the other end's kernel takes what is sent.
+	Acknowledged(addr string, within time.Duration) bool
 	// Starvation is how long this host's threads have lately waited for a processor, each time.
 	Starvation() time.Duration
 

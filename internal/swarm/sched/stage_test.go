@@ -115,7 +115,9 @@ func (s *stage) Congested() bool                                  { return s.con
 func (s *stage) Starvation() time.Duration                        { return s.starvation }
 func (s *stage) Durable(int) []piece.Name                         { return nil }
 
-func (s *stage) Acknowledged(addr string) bool { return s.actor(addr).does != "silent" && !s.lossy }
+func (s *stage) Acknowledged(addr string, _ time.Duration) bool {
+	return s.actor(addr).does != "silent" && !s.lossy
+}
 
 func (s *stage) HangUp(addr string) {
 	s.note(piece.Name{}, "hang up on %s", addr)

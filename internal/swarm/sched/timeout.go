@@ -19,8 +19,9 @@ const (
 
 // liveness is what shows that a peer is at work.
 type liveness struct {
-	pinged   bool // a ping is unanswered
-	pingedAt time.Duration
+	pinged    bool // a ping is unanswered
+	pingedAt  time.Duration
+	pathFails bool // TCP has had to send that ping again
 
 	answeredAt time.Duration // when it last sent a piece or a pong
 	transit    time.Duration // how long that took, less the time for which the peer held the request
@@ -135,6 +136,7 @@ func (s *Scheduler) checkTimeout(p *peer) {
 	}
 	if p.origin {
 		s.probeOrigins() // its timeout depends on the others' answers
+		p.pathFails = p.pinged && !s.world.Acknowledged(p.addr, lag)
 	}
 	if lag >= s.timeout(p, s.now-lag) {
 		s.suspect(p)
@@ -148,7 +150,7 @@ func (s *Scheduler) answeredPing(p *peer, m *wire.Message) {
 		return
 	}
 	took := s.now - p.pingedAt
-	p.pinged = false
+	p.pinged, p.pathFails = false, false
 	s.answered(p, took)
 	if p.origin {
 		s.noteQueue(p, m.Time)

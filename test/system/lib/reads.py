@@ -5,9 +5,9 @@ def two_origins(mb):  # on machines 0 and 1, with an image named rc1
     global O; O = os.environ["SWARMBOOT_ORIGINS"] = ",".join(ip(i) + ":23130" for i in (0, 1))
     for i in 0, 1: ns[i] = machine(i); daemon(f"o{i}", "origin", "--listen", ip(i) + ":23130", "--store", f"s{i}", "--peers", O, prefix=ns[i])
     until(lambda: attempt("images", "--check").returncode == 0); image("rc1", mb)
-def linked_hosts(count, rack, memory="256MiB", cache="256MiB"):  # on machines 10 and up
+def linked_hosts(count, rack, memory="256MiB", cache="256MiB", site=lambda i: ""):  # on machines 10 and up
     hosts = range(10, 10 + count); ns.update({i: machine(i) for i in hosts})
-    for i in hosts: daemon(f"n{i}", "node", "--listen", ip(i) + ":23131", "--data", f"n{i}", "--rack", f"r{rack(i)}", "--memory", memory, "--cache-size", cache, "--no-keep-awake", prefix=ns[i])
+    for i in hosts: daemon(f"n{i}", "node", "--listen", ip(i) + ":23131", "--data", f"n{i}", "--rack", f"r{rack(i)}", "--memory", memory, "--cache-size", cache, "--no-keep-awake", *(("--site", site(i)) if site(i) else ()), prefix=ns[i])
     until(lambda: all(status(f"n{i}").get("members") == count for i in hosts)); return hosts
 def near_and_far_origin():  # returns the near origin's process, and eleven disks of one host
     global MTU; MTU = 9000  # so that far.py has fewer packets to carry
