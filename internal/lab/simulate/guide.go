@@ -54,8 +54,9 @@ func (g *guide) Prefetch(_ uint64, refs []piece.Ref, urgency piece.Urgency) {
 	}
 }
 
-func (*guide) Forget(uint64)       {}
-func (*guide) Has(piece.Name) bool { return false }
+func (*guide) Distance() time.Duration { return 0 }
+func (*guide) Forget(uint64)           {}
+func (*guide) Has(piece.Name) bool     { return false }
 
 func (g *guide) renamed(list, refs []piece.Ref) []piece.Ref {
 	for _, ref := range refs {

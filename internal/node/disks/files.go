@@ -71,7 +71,9 @@ func (t *Table) Mount(ctx context.Context, asked nodeapi.Mount) (struct{}, error
 func (t *Table) Unmount(ctx context.Context, asked nodeapi.Mount) (struct{}, error) {
 	return withVM(ctx, t, asked.VM, func(ctx context.Context, _ *vm) (none struct{}, _ error) {
 		v, _, err := t.servedAt(ctx, asked.VM, asked.Socket)
-		stays := func(m mounts.Mount) bool { return m.InSight() || !m.IsServedBy(mounts.PeerOf(nodeapi.CallerOf(ctx).Process)) }
+		stays := func(m mounts.Mount) bool {
+			return m.InSight() || !m.IsServedBy(mounts.PeerOf(nodeapi.CallerOf(ctx).Process))
+		}
 		if err != nil || slices.ContainsFunc(t.mounts.Of(asked.Socket), stays) {
 			return none, err
 		}

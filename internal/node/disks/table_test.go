@@ -55,6 +55,7 @@ func (emptyFarm) Has(piece.Name) bool                            { return false 
 func (emptyFarm) TryGet(piece.Name, []byte) ([]byte, bool)       { return nil, false }
 func (emptyFarm) Cached(piece.Name, []byte) ([]byte, bool)       { return nil, false }
 func (emptyFarm) Prefetch(uint64, []piece.Ref, piece.Urgency)    {}
+func (emptyFarm) Distance() time.Duration                        { return 0 }
 func (emptyFarm) Forget(uint64)                                  {}
 
 // newTable runs a table with no node. The tests that need images' data or restarts are in package node.

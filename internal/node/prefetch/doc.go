@@ -13,7 +13,8 @@
 //
 // A plan ignores very short profiles, such as a health probe's, however many there are, and those of programs that copy the whole disk.
 // A release that has never booted borrows its ancestors' profiles, translated to where the content has moved. If an image's workload
-// changes, the plan follows fully on the next day (UTC). Where the plan did not foresee a read, the host reads ahead by up to 1 MiB.
+// changes, the plan follows fully on the next day (UTC). Where the plan did not foresee a read, the host reads ahead by up to 1 MiB,
+// or for a long scan by what that reads in four round trips to an origin.
 //
 // # Learning within a storm
 //

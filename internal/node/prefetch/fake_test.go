@@ -20,6 +20,7 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 // fakeSwarm notes what it is asked. It comes to hold what is got, unless it is down.
 type fakeSwarm struct {
+	distance time.Duration
 	pieces   map[piece.Name][]byte
 	fallback piece.Source
 
@@ -65,6 +66,8 @@ func (s *fakeSwarm) Prefetch(tag uint64, refs []piece.Ref, u piece.Urgency) {
 	s.queued[u] = append(s.queued[u], refs...)
 	s.calls++
 }
+
+func (s *fakeSwarm) Distance() time.Duration { return s.distance }
 
 func (s *fakeSwarm) Forget(uint64) {
 	s.mu.Lock()

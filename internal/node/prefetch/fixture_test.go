@@ -28,6 +28,7 @@ type fixture struct {
 	entries []index.Entry
 	numbers map[piece.Name]int
 	pages   int
+	root    piece.Name
 }
 
 func newFixture(t testing.TB) *fixture {
@@ -44,7 +45,8 @@ func newFixture(t testing.TB) *fixture {
 			t.Fatal(err)
 		}
 	}
-	x := index.New(f.fakeSwarm, must.Get(builder.Finish(imageCount*plainSize)), imageCount*plainSize)
+	f.root = must.Get(builder.Finish(imageCount * plainSize))
+	x := index.New(f.fakeSwarm, f.root, imageCount*plainSize)
 	must.Get(x.Lookup(t.Context(), piece.Need{Urgency: piece.Demand}, nil, 0, x.Size()))
 	f.config = Config{Swarm: f.fakeSwarm, Index: x, CacheLimit: 1 << 30, Log: slog.New(slog.DiscardHandler)}
 	return f

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"swarmboot/internal/image/index"
@@ -24,6 +25,7 @@ type Guest struct {
 	tag      uint64
 	id       uint64 // in reports
 	attached time.Time
+	loading  atomic.Bool // see loadIndex
 
 	// mu guards the rest. Each of the guest's reads takes it, so nothing waits for I/O under it.
 	// It comes before Image.bulkMu, and both before the locks of the swarm and of whatever Config calls.
@@ -70,7 +72,8 @@ func (g *Guest) touch(e index.Entry) (outgrown bool) {
 	planned := g.followPlan(e)
 	g.ahead.note(planned)
 	if !planned && !g.followFarm(e) {
-		near, far, sure := g.ahead.next(e)
+		near, far, sure, indexed := g.ahead.next(e, g.lastNew, g.image)
+		g.loadIndex(indexed)
 		g.speculate(g.piecesOf(g.batch[:0], near), piece.Soon)
 		g.speculate(g.piecesOf(g.batch[:0], far), piece.Bulk)
 		if batch := g.piecesOf(g.batch[:0], sure); len(batch) > 0 {

@@ -29,6 +29,8 @@ type Swarm interface {
 	// Forget drops the prefetches still queued under tag.
 	Forget(tag uint64)
 	Has(name piece.Name) bool
+	// Distance is the least time that a piece takes to come from an origin.
+	Distance() time.Duration
 }
 
 // Config describes an image on a host.
@@ -61,6 +63,7 @@ var tags atomic.Uint64
 type Image struct {
 	Config
 	tag     uint64
+	ctx     context.Context // ends with Close
 	stop    context.CancelFunc
 	workers sync.WaitGroup
 
@@ -87,7 +90,7 @@ func New(c Config) *Image {
 		c.Decode = func(refs []piece.Ref, _ piece.Urgency) []piece.Ref { return refs }
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	m := &Image{Config: c, tag: tags.Add(1), stop: stop, planned: make(chan struct{}), inUse: make(chan struct{}, 1), attached: make(chan struct{}, 1)}
+	m := &Image{Config: c, tag: tags.Add(1), ctx: ctx, stop: stop, planned: make(chan struct{}), inUse: make(chan struct{}, 1), attached: make(chan struct{}, 1)}
 	m.unreported = newUnreported()
 	if c.Exchange != nil {
 		m.workers.Go(func() { m.learn(ctx) })

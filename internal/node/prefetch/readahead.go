@@ -1,6 +1,10 @@
 package prefetch
 
-import "swarmboot/internal/image/index"
+import (
+	"time"
+
+	"swarmboot/internal/image/index"
+)
 
 // Sizes are in plain bytes.
 const (
@@ -35,7 +39,8 @@ type stream struct {
 	urgent int64 // where the last near extent ended
 	likely int64 // where the last likely extent ended
 	hits   int64 // bytes read there, the first piece aside
-	remote bool  // it began outside every other stream's district
+	scan   scan
+	remote bool // it began outside every other stream's district
 }
 
 // readAhead finds streams among the reads of one guest that the plan lacks.
@@ -55,24 +60,28 @@ func (r *readAhead) note(planned bool) {
 	}
 }
 
-// next returns what to prefetch after e, and the part of it that is worth decoding.
-// Each end moves only in steps of a quarter of its reach, which makes batches.
-func (r *readAhead) next(e index.Entry) (near, far, likely extent) {
+// next returns what to prefetch after e, the part of it that is worth decoding, and where a scan will soon need the index.
+// Each end moves only in steps of a quarter of its reach or of maxWindow, which makes batches.
+func (r *readAhead) next(e index.Entry, now time.Time, host scanLimits) (near, far, likely, indexed extent) {
 	s := r.streamOf(e)
 	window := min(2*max(0, s.hits-strayAllowance), maxWindow)
 	r.detour = max(0, r.detour-1)
 	if r.detour == 0 && r.offPlan > lostShare && (!s.remote || !r.guided) {
 		window = min(lostWindow+s.hits, maxWindow)
 	}
+	window = max(window, s.scanWindow(e, now, host))
 	near = advance(&s.urgent, e.End(), min(window, nearWindow))
 	likely = advance(&s.likely, e.End(), min(window, s.hits, likelyWindow))
 	s.end = max(s.end, s.urgent)
-	if s.end < e.End()+window*3/4 {
+	if s.end < e.End()+window-min(window/4, maxWindow) {
 		far = extent{s.end, e.End() + window}
 		s.end = far.end
+		if window > maxWindow {
+			indexed = extent{far.end, far.end + 2*window}
+		}
 	}
 	s.start = min(s.start, e.Offset)
-	return near, far, likely
+	return near, far, likely, indexed
 }
 
 // advance moves a mark to reach bytes past a read's end, and returns what it passed. A mark that the guest has left starts again.

@@ -119,6 +119,13 @@ func (c *Cached) Forget(tag uint64) {
 	}
 }
 
+// Distance is the least time that a prefetched piece has taken.
+func (c *Cached) Distance() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.path.Shortest()
+}
+
 // fillWindow starts the most urgent prefetch that is still of use. It needs c.mu.
 func (c *Cached) fillWindow() {
 	for urgency := range c.queues {
@@ -148,7 +155,7 @@ func (c *Cached) prefetch(ref piece.Ref) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err == nil {
-		c.window.Observe(time.Since(c.born), c.path.Queued(time.Since(asked)))
+		c.window.Observe(time.Since(c.born), c.path.Queued(time.Since(asked)), c.path.Shortest())
 	}
 	delete(c.inFlight, ref.Name)
 	c.bytes -= charge(ref)

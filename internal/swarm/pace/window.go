@@ -26,19 +26,22 @@ const (
 // Limited notes that the window held something back. Only then is there reason to grow.
 func (w *Window) Limited() { w.limited = true }
 
-// Observe takes the time that one transfer spent in queues.
-func (w *Window) Observe(now, queued time.Duration) {
+// Observe takes the time that one transfer spent in queues, and what it would have taken without them.
+// On a long path a change shows only after that trip.
+func (w *Window) Observe(now, queued, trip time.Duration) {
 	if w.samples == 0 {
 		w.roundStart, w.quickest = now, queued
 	}
 	w.samples++
 	w.quickest = min(w.quickest, queued)
-	if w.samples < roundSamples || now-w.roundStart < roundTime {
+	if w.samples < roundSamples || now-w.roundStart < max(roundTime, trip) {
 		return
 	}
 	switch {
 	case w.quickest > w.Target:
 		w.Bytes = max(w.Min, w.Bytes-w.Bytes/8)
+	case w.limited && trip > roundTime && w.quickest < w.Target/2: // a long path has few rounds
+		w.Bytes = min(w.Max, w.Bytes+w.Bytes/4)
 	case w.limited:
 		w.Bytes = min(w.Max, w.Bytes+w.Bytes/8)
 	}

@@ -31,7 +31,11 @@ func (s *Scheduler) startBulk() {
 	}
 }
 
-func (s *Scheduler) halfEmpty(l *lane) bool { return l.inFlight <= s.laneWindow(l)/2 }
+// halfEmpty counts a batch as half of a window that spans a long route. That must stay full, and a larger burst would queue behind itself.
+func (s *Scheduler) halfEmpty(l *lane) bool {
+	window := s.laneWindow(l)
+	return l.inFlight <= window/2 || s.routeDistance() > 0 && l.inFlight <= window-batchBytes
+}
 
 // freeWindow is what the lanes leave of the window. After a tick, a slow delegate keeps no more of it than its own part.
 func (s *Scheduler) freeWindow() int {

@@ -43,6 +43,11 @@ func (s *Scheduler) distanceTo(p *peer) time.Duration {
 	}
 }
 
+// Distance is routeDistance with the short trips too.
+func (s *Scheduler) Distance() time.Duration {
+	return s.distances.row + s.distances.column + s.distances.origin
+}
+
 // routeDistance is the least time that a piece takes to come from an origin through both relays.
 func (s *Scheduler) routeDistance() time.Duration {
 	return s.beyondSite(s.distances.row) + s.beyondSite(s.distances.column) + s.beyondSite(s.distances.origin)

@@ -194,7 +194,7 @@ func (p *peer) closeRequest(f *fetch, name piece.Name) (askedAt time.Duration, o
 // timed learns from an answer how long the queues on its way are.
 func (s *Scheduler) timed(f *fetch, a ask, m *wire.Message) {
 	p := a.peer
-	s.backlog.window.Observe(s.now, p.queued())
+	s.backlog.window.Observe(s.now, p.queued(), s.routeDistance())
 	if f.flow != nil {
 		s.steerWindow(f, s.now-f.demandedAt)
 	}

@@ -282,7 +282,7 @@ func (l *Link) got(now time.Duration) {
 	oldest := shift(&l.sent)
 	l.charge(-oldest.charge)
 	l.setStalled(l.overdue(now))
-	l.queue.window.Observe(now, l.path.Queued(now-oldest.at))
+	l.queue.window.Observe(now, l.path.Queued(now-oldest.at), l.path.Shortest())
 	l.queue.grant()
 }
 
