@@ -7,7 +7,8 @@
 // for each image, preferring recent days, and compile them into a plan with two parts:
 //
 //   - The hot set is the pieces that more than half of the boots read. A host starts to fetch it when a disk is attached. While the
-//     host is very short of processors, it fetches only its share of the hot set.
+//     host is very short of processors, it fetches only its share of the hot set. If that set is over three quarters of the cache,
+//     the host only follows the order.
 //   - The order lists pieces that are usually read together. When a guest reads one, its host fetches the next 8, and up to 96 if the
 //     guest keeps to the order.
 //

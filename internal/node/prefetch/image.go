@@ -68,6 +68,7 @@ type Image struct {
 	workers sync.WaitGroup
 
 	guide   atomic.Pointer[guide] // nil until the plan arrives
+	cramped atomic.Bool           // the hot set is over three quarters of the cache; set before guide
 	planned chan struct{}         // closed once guide or planErr is set, or at once without a plan
 	planErr error                 // read only after that
 
@@ -127,7 +128,13 @@ func (m *Image) Striped(ref piece.Ref) piece.Ref {
 }
 
 // lead is how far, in stored bytes, prefetch may run ahead of a guest.
-func (m *Image) lead() int64 { return m.CacheLimit / 4 }
+// Where the hot set does not fit, the host's share takes most of the cache, and a longer lead is evicted before it is read.
+func (m *Image) lead() int64 {
+	if m.cramped.Load() {
+		return m.CacheLimit / 32
+	}
+	return m.CacheLimit / 4
+}
 
 func (m *Image) loadPlan(ctx context.Context) error {
 	if m.Plan == (piece.Ref{}) {
@@ -166,6 +173,7 @@ func (m *Image) fetchPlan(ctx context.Context) error {
 		return err
 	}
 	g := newGuide(plan)
+	m.cramped.Store(storedSize(g.hot) > m.CacheLimit/4*3)
 	if m.guide.CompareAndSwap(nil, g) && !m.Idle {
 		m.releaseBulk(g, 0)
 	}
@@ -173,7 +181,12 @@ func (m *Image) fetchPlan(ctx context.Context) error {
 }
 
 // releaseBulk queues as much of the hot set as a guest that has read so many stored bytes allows.
+// A cramped cache gets none, since guests do not keep to its order closely enough: see journal/small-caches-and-slow-disks.md.
 func (m *Image) releaseBulk(g *guide, read int64) {
+	if m.cramped.Load() {
+		m.bulkDue.Store(math.MaxInt64)
+		return
+	}
 	m.bulkMu.Lock()
 	defer m.bulkMu.Unlock()
 	batch := within(g.hot[m.bulkNext:], read+m.lead()-m.bulkSize)

@@ -23,11 +23,28 @@ func TestTheHotSetIsQueuedAtOnce(t *testing.T) {
 func TestPrefetchLeadsByAtMostAQuarterOfTheCache(t *testing.T) {
 	scenario(t, func(f *fixture) {
 		f.config.CacheLimit = 4 * 80 * storedEach
-		f.plan(count(0, 1000), count(0, 1000))
+		f.plan(count(0, 1000), count(0, 240))
 		g := f.start().Guest()
 		f.want(piece.Bulk, count(0, 80))
 		f.read(g, count(0, 100)...)
 		f.want(piece.Bulk, count(80, 180))
+	})
+}
+
+// N3104: most of what was fetched ahead was evicted unread.
+func TestACacheThatCannotHoldTheHotSetFetchesOnlyJustAhead(t *testing.T) {
+	scenario(t, func(f *fixture) {
+		f.config.CacheLimit = 4 * 80 * storedEach
+		f.plan(count(0, 1000), count(0, 1000))
+		g := f.start().Guest()
+		f.take(piece.Bulk) // the plan's head names a few, before the set's size is known
+		for n := range 500 {
+			f.read(g, n)
+			if soon := f.take(piece.Soon); len(soon) > 10 || n == 0 && len(soon) == 0 {
+				f.Fatalf("piece %d led to %v", n, soon)
+			}
+		}
+		f.want(piece.Bulk)
 	})
 }
 
