@@ -106,6 +106,14 @@ func (f *osFile) Evict() error {
 	})
 }
 
+func (f *osFile) WriteOut(off, length int64) error {
+	err := f.control(func(fd int) error { return unix.SyncFileRange(fd, off, length, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT) })
+	if errors.Is(err, errors.ErrUnsupported) { // Sync does it all
+		return nil
+	}
+	return os.NewSyscallError("sync_file_range", err)
+}
+
 func (f *osFile) FreePreallocated() {
 	if !f.preallocates {
 		return

@@ -56,6 +56,8 @@ type File interface {
 	// FreePreallocated gives back the room that the file system has set aside past the file's end, as XFS does with up to as much
 	// again as a growing file has. It writes no data out, unlike Truncate there, and must not run beside a write that extends the file.
 	FreePreallocated()
+	// WriteOut waits until the device has taken a range, which makes none of it durable. A later Sync does not repeat its error.
+	WriteOut(off, length int64) error
 	// Stored reports whether the device has taken these bytes, so that Sync needs no new write to make them durable.
 	// It reads them from the device, and is false in doubt.
 	Stored(off, length int64) bool

@@ -21,6 +21,7 @@
 //   - Bytes from the disk are checked before they are returned. The first check of a recovered piece is its SHA-256. Other checks use
 //     a faster checksum, which was made from bytes known to be right and never leaves memory: see package quicksum.
 //   - Only durable pieces are advertised, so a power loss does not make the host's advertisements false.
+//   - The device gets a segment 512 KiB at a time, so others' syncs never wait long behind the cache's.
 //   - A segment whose sync has failed is discarded. The kernel may have dropped its pages, and a second sync would not report that.
 //   - Put never waits for the disk. When the disk falls behind, [Cache.Congested] asks prefetch to pause, and then pieces are dropped.
 //   - A read that overruns its timeout is abandoned, and no other Get goes to the disk until it has returned.

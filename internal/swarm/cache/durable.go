@@ -12,6 +12,9 @@ import (
 // groupDelay is how long written pieces wait for others to share their sync. Each sync competes with guests' flushes.
 const groupDelay = 200 * time.Millisecond
 
+// writeOutStep takes a disk of 50 MB/s 10 ms, and an attach waits for about ten of them in turn.
+const writeOutStep = 512 << 10
+
 func (c *Cache) syncLoop() {
 	for c.next(c.written) && !await(c.stop, groupDelay) {
 		c.syncGroup()
@@ -37,7 +40,10 @@ func (c *Cache) sync(s *segment) bool {
 	c.mu.Lock()
 	listed := s.listed
 	c.mu.Unlock()
-	err := s.file.Sync()
+	err := c.writeOut(s)
+	if err == nil {
+		err = s.file.Sync()
+	}
 	if err == nil && !listed {
 		err = c.config.FS.SyncDir(c.config.Dir)
 		if err == nil {
@@ -56,6 +62,24 @@ func (c *Cache) sync(s *segment) bool {
 		c.queued.raise() // the writer discards it
 	}
 	return err == nil && !s.broken
+}
+
+// writeOut hands s to the device a step at a time, until at most one is left for the sync. A sync would queue all of it at once, which
+// is seconds of a slow disk's work, and every attach and every guest's flush would wait behind that.
+func (c *Cache) writeOut(s *segment) error {
+	for {
+		c.mu.Lock()
+		from, left := s.writtenOut, s.size-s.writtenOut
+		if left > writeOutStep {
+			s.writtenOut += writeOutStep
+		}
+		c.mu.Unlock()
+		if left <= writeOutStep {
+			return nil
+		} else if err := s.file.WriteOut(from, writeOutStep); err != nil {
+			return err
+		}
+	}
 }
 
 // markDurable takes a range of slots.

@@ -56,7 +56,7 @@ func (w *writer) load(path string, head []byte) bool {
 		_ = file.Close()
 		return false
 	}
-	s := &segment{path: path, file: file, size: size, entries: make([]entry, 0, len(records))}
+	s := &segment{path: path, file: file, size: size, writtenOut: size, entries: make([]entry, 0, len(records))}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.add(s)

@@ -36,12 +36,13 @@ type segment struct {
 	file vfs.File
 
 	// Guarded by Cache.mu. Only the writer changes size and entries.
-	size    int64
-	clock   uint64  // at the last write
-	entries []entry // in the table's order, removed ones included
-	synced  int     // entries[:synced] need no sync
-	listed  bool    // the file's name is durable
-	broken  bool    // a sync failed or the name is gone, so nothing in the file can be called durable
+	size       int64
+	clock      uint64  // at the last write
+	entries    []entry // in the table's order, removed ones included
+	synced     int     // entries[:synced] need no sync
+	writtenOut int64   // the device has taken the bytes before this, apart from later records
+	listed     bool    // the file's name is durable
+	broken     bool    // a sync failed or the name is gone, so nothing in the file can be called durable
 }
 
 // newestFirst needs c.mu.

@@ -203,6 +203,9 @@ func (f *file) StartSync() { _ = f.do(StartSync, anyAccess, func() error { retur
 // FreePreallocated has nothing to free.
 func (*file) FreePreallocated() {}
 
+// WriteOut has nothing to do, since a crash may keep any unsynced write anyway.
+func (*file) WriteOut(int64, int64) error { return nil }
+
 func (f *file) Close() error {
 	f.fs.mu.Lock()
 	defer f.fs.mu.Unlock()
