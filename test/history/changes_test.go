@@ -74,7 +74,9 @@ func (f *farm) publishSmall(c check.Command, random *rand.Rand) {
 	if c.OneOrigin {
 		defer f.intact.RUnlock()
 	}
-	f.publishAs(c, f.smallImage(c.Name, random.IntN(2)))
+	image := f.smallImage(c.Name, random.IntN(2))
+	image.built = rand.IntN(4) == 0
+	f.publishAs(c, image)
 }
 
 // memberFaults are for a farm with no guests. Their victims are any of the members.

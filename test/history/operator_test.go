@@ -28,6 +28,7 @@ type image struct {
 	source  synth.Source
 	deep    bool // it is published with pages so small that its index has three levels or more
 	early   bool // it is published with --early, and so until that succeeds
+	built   bool // a builder writes it during its publish
 }
 
 // newImage makes the nth image. Every other one shares nothing with those before, so that reads keep missing.
@@ -65,7 +66,9 @@ func (m *machine) detach(vm string) {
 func (f *farm) publishAs(c check.Command, image *image) (result, int) {
 	c.Verb, c.Content, c.Early = "publish", image.content, image.early
 	args := []string{"-", "--size", strconv.FormatInt(image.source.Size(), 10)}
-	if rand.IntN(4) > 0 && image.source.Size() <= synth.MinSize {
+	if image.built {
+		args = nil
+	} else if rand.IntN(4) > 0 && image.source.Size() <= synth.MinSize {
 		saved, remove := f.saveImage(image)
 		defer remove()
 		args = saved
@@ -76,6 +79,9 @@ func (f *farm) publishAs(c check.Command, image *image) (result, int) {
 	}
 	if c.OneOrigin {
 		args = append(args, "--min-origins", "1")
+	}
+	if image.built {
+		return f.publishBuilt(c, image, f.toOrigins("--to", args...))
 	}
 	return f.command(c, image, f.toOrigins("--to", args...)...)
 }

@@ -15,6 +15,9 @@ func (c *checker) faultsNear(s Span) []Fault { return c.faultsIn(Span{s.Start - 
 
 func (c *checker) members() []string { return slices.Concat(c.Origins, c.Witnesses) }
 
+// builderFailed is in the error of a publish whose builder did not exit with 0.
+const builderFailed = "ended with status"
+
 // availability checks that each command got an answer, unless the farm lacked what that command needs.
 // Whether the answer was right is for the rules on names and tags.
 func (c *checker) availability() {
@@ -27,6 +30,10 @@ func (c *checker) availability() {
 			c.Judged[rule]++
 		}
 		switch {
+		case cmd.BuilderKilled && cmd.mayBeMade():
+			c.violate(FixedNames, "%v may have given a name to an unfinished file", cmd)
+		case cmd.BuilderKilled && cmd.says(builderFailed):
+			c.Judged["publishes whose builder was killed"]++
 		case cmd.Verb == "verify" && cmd.Exit == exitDone:
 			c.broughtEarlyUploads(cmd)
 		case cmd.Exit == exitDone || slices.ContainsFunc([]string{notFound, wasRemoved, taken, tagged}, cmd.says):

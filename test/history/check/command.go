@@ -20,8 +20,9 @@ type Command struct {
 	KeepLast   int    // gc
 	Prefix     string // gc
 
-	Signalled bool // it was sent a signal, perhaps too late to matter
-	Exit      int
+	Signalled     bool // it was sent a signal, perhaps too late to matter
+	BuilderKilled bool // publish: its builder was to die before the file was finished
+	Exit          int
 	// Unknown means that it was killed, or said that its outcome is unknown. A command that failed in any other way has changed nothing,
 	// except that a gc may say what it had removed by then.
 	Unknown bool
