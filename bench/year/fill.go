@@ -37,6 +37,7 @@ type history struct {
 	pieces  int  // of each image
 	fresh   int  // of those, in each image after the first
 	commits bool // all images but the first are commits
+	packed  int  // the pieces in each later image's packs, if not packPieces
 	sharing int  // how many images share a pack, if more than one
 }
 
@@ -45,6 +46,9 @@ func imageName(i int) string { return fmt.Sprintf("rc%05d", i) }
 // store returns the folder of a store with the history, and makes it if no earlier run has. It has only what 0.6.0 would have written.
 func (h history) store() string {
 	dir := filepath.Join(*stores, fmt.Sprintf("%dx%d+%d-in-%d-%v", h.images, h.pieces, h.fresh, *runs, h.commits))
+	if h.packed > 0 {
+		dir += fmt.Sprint("-packs-of-", h.packed)
+	}
 	if h.sharing > 1 {
 		dir += fmt.Sprint("-by-", h.sharing)
 	}
@@ -93,9 +97,11 @@ func (f *filler) fill() {
 // nextImage stores an image's new pieces and pages, and returns its digest. The pieces that fill further packs get their own writers.
 func (f *filler) nextImage(w *store.Writer) piece.Name {
 	var changed []int
+	packed := packPieces
 	if f.made == 0 {
 		changed = span(0, f.pieces)
 	} else {
+		packed = cmp.Or(f.packed, packed)
 		length := max(1, f.fresh / *runs)
 		for range min(*runs, f.fresh) {
 			changed = append(changed, span(f.random.IntN(f.pieces-length+1), length)...)
@@ -105,12 +111,12 @@ func (f *filler) nextImage(w *store.Writer) piece.Name {
 	}
 	first := f.made
 	f.made += uint64(len(changed))
-	parts := slices.Collect(slices.Chunk(changed, packPieces))
+	parts := slices.Collect(slices.Chunk(changed, packed))
 	var packs errgroup.Group
 	packs.SetLimit(runtime.GOMAXPROCS(0))
 	for i, part := range parts[1:] {
 		packs.Go(func() error {
-			return f.pack(func(w *store.Writer) error { return f.addPieces(w, part, first+uint64(i+1)*packPieces) })
+			return f.pack(func(w *store.Writer) error { return f.addPieces(w, part, first+uint64((i+1)*packed)) })
 		})
 	}
 	check(errors.Join(f.addPieces(w, parts[0], first), packs.Wait()))

@@ -25,7 +25,7 @@ var (
 	only    = flag.String("only", "publish,upkeep,backup,commit,names,huge,join", "the trials to run; also there: year")
 	rounds  = flag.Int("rounds", 1, "how often the builds take turns")
 	logs    = flag.String("logs", "", "keep the daemons' logs here")
-	scale   = flag.Float64("new", 0.04, "the share of a release's pieces that are new, in upkeep, backup and year")
+	scale   = flag.Float64("new", realShare, "the share of a release's pieces that are new, in upkeep, backup and year")
 	sharing = flag.Int("sharing", 16, "how many commits share a pack, in names; real ones have a pack each, with which 0.6.0 starts too slowly to measure")
 	runs    = flag.Int("runs", 4, "the stretches in which a release's new pieces lie; few let releases share most of their index pages")
 )

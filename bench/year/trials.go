@@ -20,6 +20,9 @@ const (
 	hugeImage  = 8_000_000
 )
 
+// realShare of a real release's pieces are new.
+const realShare = 0.04
+
 func releases(count int) history {
 	return history{images: count, pieces: largeImage, fresh: max(1, int(largeImage**scale))}
 }
@@ -40,13 +43,19 @@ func (t *trial) publishBesideReleases() {
 // upkeep times the starts of two origins with 300 releases, and a collection.
 func (t *trial) upkeep() { t.keepUp(releases(t.scaled(300)), 2) }
 
-// year is upkeep for the 4,400 releases of a year, on one origin. Its store takes 40 GB unless -new is lowered.
+// year is upkeep for the 4,400 releases of a year, on one origin. Its store takes 55 GB unless -new is lowered, which keeps the number of packs.
 func (t *trial) year() {
-	t.keepUp(releases(t.scaled(4400)), 1)
+	h := releases(t.scaled(4400))
+	h.packed = max(1, int(packPieces**scale/realShare))
+	t.keepUp(h, 1)
 	t.settle(t.Origins[0])
 	t.reportIdle()
 	took, err := t.do("images")
 	t.reportTime("images", took, err)
+	took, err = t.do("inspect", imageName(0))
+	t.reportTime("inspect", took, err)
+	took, err = t.do("backup", "--store", t.Origins[0].Data, "--out", filepath.Join(t.Dir, "backup"), "--reuse", h.store())
+	t.reportTime("backup --reuse of 0.6.0's files", took, err)
 	t.startHost(t.Hosts[0])
 	took, err = t.job(imageName(0), "read 0 4k")
 	t.reportTime("a job on the oldest release", took, err)
