@@ -85,7 +85,7 @@ func (o *Origin) join(config Config) error {
 	}
 	o.farm.Log, err = raftlog.Open(raftlog.Config{
 		Peers: o.peers.listed, FS: sharedFiles{o.disk}, Dir: config.Store, Socket: raftlog.SocketOf(o.addr), WithRoom: save, Log: o.log,
-		Machine: o.catalog, Format: catalog.Format, NewMachine: func() raftlog.Machine { return catalog.New(time.Now) },
+		Machine: o.catalog, Freeze: o.catalog.Freeze, Format: catalog.Format, NewMachine: func() raftlog.Machine { return catalog.New(time.Now) },
 		Shown: o.showMark, SetAside: o.reviewLostLog, Redial: o.peers.redial,
 		Seed: func() []byte {
 			o.catalog.Audit(o.auditEntry) // an earlier run has logged the entries that were on the disk

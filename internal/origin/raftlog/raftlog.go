@@ -58,6 +58,8 @@ type Config struct {
 	Dir   string
 	// Socket is from SocketOf, or "". With it, a member on a new disk keeps its vote for as long as its machine does not restart.
 	Socket string
+	// Freeze, which may be nil, is Machine.Snapshot in two steps. It copies the state, and the function that it returns encodes the copy.
+	Freeze func() (snapshot func() []byte)
 	// WithRoom wraps every save. It may be nil.
 	WithRoom func(write func() error) error
 	Machine  Machine
@@ -132,7 +134,7 @@ func Open(config Config) (*Log, error) {
 	}
 	c.member, err = member.Start(member.Config{
 		Peers: config.Peers, Machine: config.Machine, Format: config.Format, NewMachine: config.NewMachine, Shown: config.Shown,
-		Seed: config.Seed, Found: config.Found, Outvoted: config.Outvoted, Inherit: config.Inherit, Logger: config.Log,
+		Seed: config.Seed, Found: config.Found, Outvoted: config.Outvoted, Inherit: config.Inherit, Logger: config.Log, Freeze: c.inBackground(config.Freeze),
 		Holder: member.Holder{Folder: folder.id, Socket: config.Socket},
 		Rand:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Now: time.Now, Tail: tailEntries, Timeout: timeout,
 	}, saved, damage)
@@ -146,6 +148,18 @@ func Open(config Config) (*Log, error) {
 	c.update(func() {})
 	c.workers.Go(c.tick)
 	return c, nil
+}
+
+// inBackground has each copy encoded at once, so that it is ready when the member needs it.
+func (c *Log) inBackground(freeze func() func() []byte) func() func() []byte {
+	if freeze == nil {
+		return nil
+	}
+	return func() func() []byte {
+		snapshot := sync.OnceValue(freeze())
+		c.workers.Go(func() { snapshot() })
+		return snapshot
+	}
 }
 
 // update changes the member, and starts the work that follows.

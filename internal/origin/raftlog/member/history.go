@@ -17,7 +17,7 @@ func (m *Member) adopt(log *Log, from *report) {
 	if mine.Era == theirs.Era {
 		log.Term = max(log.Term, mine.Term)
 	}
-	var nextBase State
+	var nextBase frozen
 	if log.passes(mine) {
 		log.Commit, nextBase = max(log.Commit, mine.Commit.Index), m.nextBase
 		log.Rebase(m.log.Base) // With an older base, a crash in the middle of the save would lose entries.

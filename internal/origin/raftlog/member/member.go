@@ -22,6 +22,7 @@ type Config struct {
 	Format     int
 	Holder     Holder
 	NewMachine func() Machine
+	Freeze     func() (snapshot func() []byte)
 	Shown      func(mark string)
 	Seed       func() []byte
 	Found      func(previous []byte, seeds map[string][]byte) ([]byte, error)
@@ -50,7 +51,7 @@ type Member struct {
 
 	log      Log    // as it is in memory, which may be ahead of the disk
 	state    State  // what has been applied to the machine
-	nextBase State  // the snapshot that the next compaction makes the base
+	nextBase frozen // the snapshot that the next compaction makes the base
 	damage   error  // why the disk's log could not be read, until another replaces it
 	backup   Backup // that the log has come from
 	// startedAlone is set from a start on a lone origin's log until the operator forces an epoch.
@@ -141,7 +142,7 @@ func (m *Member) take(log Log) error {
 		return fmt.Errorf("cannot read the state in the log: %w", err)
 	}
 	log.Commit, log.Entries = state.Index, slices.Clip(log.Entries)
-	m.log, m.state, m.nextBase, m.damage = log, state, State{}, nil
+	m.log, m.state, m.nextBase, m.damage = log, state, frozen{}, nil
 	return nil
 }
 
@@ -171,23 +172,44 @@ func (m *Member) snapshot() State {
 	return state
 }
 
+// frozen is a snapshot whose machine may have yet to be encoded.
+type frozen struct {
+	State
+	machine func() []byte // nil if State has it
+}
+
+// freeze is snapshot that leaves the encoding for later, since every lookup would wait for it.
+func (m *Member) freeze() frozen {
+	if m.config.Freeze == nil {
+		return frozen{State: m.snapshot()}
+	}
+	return frozen{m.state, m.config.Freeze()}
+}
+
+func (f frozen) thaw() State {
+	if f.machine != nil {
+		f.Machine = f.machine()
+	}
+	return f.State
+}
+
 // compact folds applied entries into the base once they are many or large, since each save writes them all.
 // It keeps those since its last snapshot, so that a member which is a little behind needs none.
 func (m *Member) compact() {
 	const maxBytes = 128 << 10
 	since := m.log.Base.Index
-	if m.log.has(m.nextBase) {
+	if m.log.has(m.nextBase.State) {
 		since = m.nextBase.Index
 	}
 	applied := m.log.after(since)[:m.state.Index-since]
 	due := len(applied) > m.config.Tail || commandBytes(applied) > maxBytes
 	// A burst leaves large entries, which must not be written again with each of the small ones that follow.
 	burdened := len(applied) > m.config.Tail/16 && commandBytes(m.log.Entries[:since-m.log.Base.Index]) > maxBytes
-	if (due || burdened) && m.log.Rebase(m.nextBase) {
+	if (due || burdened) && m.log.Rebase(m.nextBase.thaw()) {
 		m.changed(false)
 	}
 	if due {
-		m.nextBase = m.snapshot()
+		m.nextBase = m.freeze()
 	}
 }
 
