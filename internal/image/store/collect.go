@@ -48,6 +48,9 @@ type Plan struct {
 	// Named lists the catalogue's images whose records are not in the store. It is called again before each deletion, while no name
 	// is being bound, since a publish may have left such a name. It may be nil.
 	Named func() []Record
+	// IsFinal reports whether the log has bound a name to a digest, so that no program replaces that record while the collection runs.
+	// Such a record is not read again before each deletion. It may be nil.
+	IsFinal func(name string, digest piece.Name) bool
 	// Strict also refuses while a live image lacks a sound piece. Its elders may be all that can boot, so no name may go.
 	Strict bool
 }

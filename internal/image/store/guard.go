@@ -49,7 +49,7 @@ func (c *collection) restartGuard(going entries) {
 }
 
 // patrol spares each doomed pack that would take with it a piece that an image or a publish needs now.
-// The round before a deletion must review the records with RereadRecords.
+// The round before a deletion must list the records, and read each that another program may have replaced.
 func (c *collection) patrol(ctx context.Context, now *table, review func() error) error {
 	relied, err := c.reliances(c.guard.leases) // first, as in mark
 	if err != nil {

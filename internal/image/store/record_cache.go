@@ -30,8 +30,8 @@ const (
 //   - A review finds the files that anyone else has added or deleted. It lists a folder unless its time proves that there are none.
 //   - A file that is rewritten or rots leaves no such sign, so each review reads some records in their turn, and all unreadable ones.
 //
-// So the only error that outlasts a review is a record which was sound, and whose file no longer says the same. Image, Verify and
-// Collect go by the files alone.
+// So the only error that outlasts a review is a record which was sound, and whose file no longer says the same. Image and Verify
+// go by the files alone, and so does Collect when it begins.
 type recordCache struct {
 	reviewing          longlock.Mutex // guards the next two lines
 	images, tombstones folderStamp
@@ -79,20 +79,32 @@ func (f *folderStamp) listIfChanged(modified time.Time, list func() error) error
 
 // ReviewRecords takes in the records and tombstones that other programs have added or deleted. It also reads some records again:
 // those that are named, and others in their turn. While nothing changes, its cost does not grow with the store.
-func (s *Store) ReviewRecords(names ...string) error { return s.review(rereadAtOnce, names) }
+func (s *Store) ReviewRecords(names ...string) error { return s.review(rereadAtOnce, false, names) }
 
 // RereadRecords is ReviewRecords that takes nothing on trust.
-func (s *Store) RereadRecords() error { return s.review(math.MaxInt, nil) }
+func (s *Store) RereadRecords() error { return s.review(math.MaxInt, true, nil) }
+
+// rereadUnlessFinal is RereadRecords that passes over the records which no program replaces. isFinal may be nil.
+func (s *Store) rereadUnlessFinal(isFinal func(name string, digest piece.Name) bool) error {
+	if isFinal == nil {
+		return s.RereadRecords()
+	}
+	s.records.mu.Lock()
+	files := maps.Clone(s.records.files)
+	s.records.mu.Unlock()
+	maps.DeleteFunc(files, func(name string, r *cachedRecord) bool { return isFinal(name, r.Digest) })
+	return s.review(0, true, slices.Collect(maps.Keys(files)))
+}
 
 // review reads some names, and as many more as have a turn. Each round of turns begins with a listing of the records.
-func (s *Store) review(turns int, names []string) error {
+func (s *Store) review(turns int, mustList bool, names []string) error {
 	c := &s.records
 	c.reviewing.Lock()
 	defer c.reviewing.Unlock()
-	if turns == math.MaxInt {
-		c.round, c.tombstones.settled = nil, false
+	if mustList {
+		c.images.settled, c.tombstones.settled = false, false
 	}
-	if len(c.round) == 0 {
+	if len(c.round) == 0 || turns == math.MaxInt {
 		c.round, c.images.settled = c.names(), false
 	}
 	turns = min(turns, len(c.round))

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
@@ -179,6 +180,28 @@ func TestARecordThatIsRewrittenIsNoticedInItsTurnAndByEveryCheck(t *testing.T) {
 		must.Get(c.Collect(t.Context(), Plan{Free: []string{retired.Name}}))
 		replacement.mustBeWhole(t, c.Store)
 	})
+}
+
+// A publisher withdraws a record that the farm has not taken, and the next may bring other bytes under that name.
+func TestACollectionSeesARecordThatIsReplacedBeforeADeletion(t *testing.T) {
+	for moment := range 3 { // see TestAPublishBesideACollectionNeitherWaitsNorLosesAPiece
+		synctest.Test(t, func(t *testing.T) {
+			c := newCrowded(t)
+			other, retired, replacement := open(t, c.disk, "store"), newImage("retired", 10, 13, 1), newImage("stray", 10, 13, 1)
+			must.Pass(t, retired.publish(c.Store), c.Remove(retired.Name), other.Bind(c.named("stray")))
+			calls := 0
+			must.Get(c.Collect(t.Context(), Plan{Free: []string{retired.Name},
+				IsFinal: func(name string, _ piece.Name) bool { return name != "stray" },
+				Named: func() []Record {
+					if calls++; calls-1 == moment {
+						must.Pass(t, other.Drop(t.Context(), "stray"), other.Bind(replacement.Record))
+					}
+					return nil
+				}}))
+			replacement.mustBeWhole(t, c.Store)
+			time.Sleep(openFor)
+		})
+	}
 }
 
 func TestWhoeverIsFarBehindGetsAllRecords(t *testing.T) {

@@ -134,7 +134,7 @@ func (c *collection) deleteSome(ctx context.Context, packs []*share) (left []*sh
 		return nil, err
 	} else if !c.standsIn(now) {
 		return nil, fmt.Errorf("%w: the store's packs have been changed beside it", ErrPublishing)
-	} else if err := c.patrol(ctx, now, c.RereadRecords); err != nil {
+	} else if err := c.patrol(ctx, now, func() error { return c.rereadUnlessFinal(c.plan.IsFinal) }); err != nil {
 		return nil, err
 	}
 	packs = slices.DeleteFunc(packs, func(p *share) bool { return p.spared })

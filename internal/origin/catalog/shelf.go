@@ -203,6 +203,12 @@ func (c *Catalog) Uses() []piece.Name {
 // A dry run also counts the names in assume as freed.
 func (c *Catalog) Plan(unreadable, assume []string) store.Plan {
 	plan := store.Plan{Free: slices.Clone(assume), Keep: c.Uses(), Named: func() []store.Record { live, _ := c.Lacking(); return live }}
+	plan.IsFinal = func(name string, digest piece.Name) bool {
+		c.mu.RLock()
+		defer c.mu.RUnlock()
+		known, bound := c.state.Names[name]
+		return bound && known.Record.Digest == digest
+	}
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	for key := range c.held {
