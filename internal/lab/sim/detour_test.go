@@ -89,13 +89,15 @@ func TestReadsGoRoundALostPathToTheOrigins(t *testing.T) {
 }
 
 // One host in the farm can reach the origins, and each of the others can reach only a random half of the rest.
-func TestEveryBootEndsWhileAnyChainLeadsToAnOrigin(t *testing.T) {
+func TestReadsMeetTheirDeadlineWhileAnyChainLeadsToAnOrigin(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(5) {
 		random := rand.New(rand.NewPCG(seed, 4))
 		_, read, _ := bootEverywhere(t, 1110*ms, func(host, other int) bool {
 			return other >= allHosts && host != int(seed) || other < host && random.IntN(2) == 0
 		})
-		t.Log("the slowest read took", read)
+		if t.Log("the slowest read took", read); read > 2*time.Second {
+			t.Error("want at most 2 s")
+		}
 	}
 }

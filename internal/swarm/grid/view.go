@@ -136,21 +136,24 @@ func (v View) Counterparts() (addrs []string) {
 	return addrs
 }
 
-// Scouts returns up to three hosts that may have a way to the origins when this one has none: one of its row, one of another row,
-// and one of the next site. As round grows, they come to be every host of the roster. Hosts that are down count,
+// Scouts returns hosts that may have a way to the origins when this one has none: one of its row, one of another row, any one of its site,
+// and one of another site. As round grows, they come to be every host of the roster. Hosts that are down count,
 // since the origins list those that they cannot hear. The seed keeps any host from being everybody's first.
 func (v View) Scouts(round int, seed uint64) []string {
+	nth := func(of []string, n int) string { return of[(seed+uint64(n))%uint64(len(of))] }
 	self := v.Row()[v.host]
 	addrs := []string{v.Row()[(v.host+round)%len(v.Row())].Addr}
 	if others := v.Counterparts(); len(others) > 0 {
-		addrs = append(addrs, others[(seed+uint64(round))%uint64(len(others))])
+		addrs = append(addrs, nth(others, round))
 	}
 	bySite := map[string][]string{}
 	for _, m := range v.grid.members {
 		bySite[m.Site] = append(bySite[m.Site], m.Addr)
 	}
-	sites := slices.Sorted(maps.Keys(bySite))
-	hosts := bySite[sites[(slices.Index(sites, self.Site)+round)%len(sites)]]
-	addrs = append(addrs, hosts[(seed+uint64(round/len(sites)))%uint64(len(hosts))])
+	addrs = append(addrs, nth(bySite[self.Site], round))
+	delete(bySite, self.Site)
+	if sites := slices.Sorted(maps.Keys(bySite)); len(sites) > 0 {
+		addrs = append(addrs, nth(bySite[nth(sites, round)], round/len(sites)))
+	}
 	return slices.DeleteFunc(addrs, func(addr string) bool { return addr == self.Addr })
 }

@@ -230,3 +230,20 @@ func TestAPieceThatGoesToTheDiskIsNotCountedAsSent(t *testing.T) {
 		}
 	})
 }
+
+// N863: an origin tells its callers of the demand that waits for its card. Prefetch, which demand overtakes, is no part of that.
+func TestAnUplinkKnowsHowLongDemandWaits(t *testing.T) {
+	const pieces, perPoll = 400, 128 << 10
+	for urgency, want := range map[piece.Urgency]time.Duration{piece.Demand: 2 * pieces * testPiece / perPoll * uplinkPoll, piece.Bulk: 0} {
+		c := &card{perPoll: perPoll}
+		c.link(piece.Demand, false, make([]time.Duration, 2*pieces)...)
+		if c.drain(); c.wait() != 0 {
+			t.Errorf("with nothing held, the wait is %v", c.wait())
+		}
+		c.link(urgency, false, make([]time.Duration, pieces)...)
+		c.link(urgency, false, make([]time.Duration, pieces)...)
+		if got := c.wait(); got < want*3/4 || got > want*5/4 {
+			t.Errorf("at urgency %d, the wait is %v, and not about %v", urgency, got, want)
+		}
+	}
+}

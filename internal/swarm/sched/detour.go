@@ -95,7 +95,7 @@ func (s *Scheduler) reviewWay() {
 	s.scouting.hops = s.hops()
 }
 
-// noteWay takes what a host's pong says of its way. That counts only if it has worked since this host's own was lost.
+// noteWay takes what a host's pong says of its way. That counts only if it worked when this host gave up its own, or since.
 // Hosts that are cut off together therefore never take each other for gateways, and when all origins are gone, nobody finds one.
 func (s *Scheduler) noteWay(p *peer, m *wire.Message) {
 	if !s.cutOff() {
@@ -104,7 +104,7 @@ func (s *Scheduler) noteWay(p *peer, m *wire.Message) {
 	s.reviewWay()
 	known := p.way.hops
 	p.way = way{m.Rank, p.pingedAt - m.Time}
-	if m.Rank >= noWay-1 || p.way.heardAt <= s.scouting.since {
+	if m.Rank >= noWay-1 || p.way.heardAt <= s.scouting.since-prompt {
 		p.way = way{}
 	} else if p.way.hops != 0 && known == 0 {
 		s.retryNow()
@@ -127,7 +127,7 @@ func (s *Scheduler) pong(c Client, ping *wire.Message) {
 	c.Send(&pong)
 }
 
-// scout looks for a gateway while this host has no way. Each round pings three more hosts, and those of recent rounds again, since
+// scout looks for a gateway while this host has no way. Each round pings a few more hosts, and those of recent rounds again, since
 // they may have found a way meanwhile. Rounds grow rarer, because the origins may simply be down. It returns when the next one is due.
 func (s *Scheduler) scout() time.Duration {
 	sc := &s.scouting

@@ -12,11 +12,12 @@ import (
 type originsCaller struct {
 	addr, referredTo string
 	uploads          int
+	queue, told      time.Duration
 }
 
-func (c *originsCaller) Queue() time.Duration { return 0 }
+func (c *originsCaller) Queue() time.Duration { return c.queue }
 func (c *originsCaller) Addr() string         { return c.addr }
-func (c *originsCaller) Send(m *wire.Message) { c.referredTo = m.Addr }
+func (c *originsCaller) Send(m *wire.Message) { c.referredTo, c.told = m.Addr, m.Time }
 func (c *originsCaller) Upload(piece.Ref, piece.Urgency, wire.Guest, []byte, time.Duration, time.Duration) {
 	c.uploads++
 }
@@ -46,6 +47,26 @@ func TestAnOriginRefersAHostOnlyToItsOwnSite(t *testing.T) {
 		origin.Received(c, &wire.Message{Kind: wire.Ask, Name: piece.Name{1}})
 		if c.referredTo != step.referredTo || (c.uploads == 1) != (step.referredTo == "") {
 			t.Errorf("a host at %s got %+v", step.site, c)
+		}
+	}
+}
+
+// N863: only a second copy says how long its caller has waited. A request of 0.6.0 never does.
+func TestAFullOriginPutsOffOnlyTheCopiesThatItsQueueExplains(t *testing.T) {
+	const queue = 100 * time.Millisecond
+	for waited, want := range map[time.Duration]originsCaller{
+		0:         {uploads: 1},
+		7 * queue: {told: queue},
+		8 * queue: {uploads: 1},
+	} {
+		origin, c := NewOrigin(), &originsCaller{queue: queue}
+		origin.Opened(c, "")
+		origin.Received(c, &wire.Message{Kind: wire.Ask, Mode: wire.Insist, Time: waited})
+		if c.uploads != want.uploads || c.told != want.told {
+			t.Errorf("after a wait of %v, it sent %d pieces and told of a queue of %v", waited, c.uploads, c.told)
+		}
+		if origin.Received(c, &wire.Message{Kind: wire.Ping}); c.told != queue {
+			t.Errorf("its pong told of a queue of %v", c.told)
 		}
 	}
 }
