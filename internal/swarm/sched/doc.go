@@ -39,11 +39,14 @@
 //   - No read waits for a trial while another peer can be asked.
 //   - A host waits for a routed request's piece only if its rank for that piece is below the sender's. So no circle of hosts can wait for
 //     each other, whatever their rosters (relay.go).
+//   - A gateway lets a host that is cut off wait only for an origin, a holder, or a gateway that is nearer to an origin. So detours
+//     form no circle either, and one that meets a route which waits for its sender does not wait for that route (detour.go).
 //   - A guest's pieces leave its host at the reserved rate or faster, unless a queue shows that its link or the origins' cannot carry that.
 //     What other guests read, and what holds up its earlier pieces, makes no difference.
 //   - Overload is no fault. A peer is late only by comparison with what others answer meanwhile, and every timeout and hedge
 //     delay grows with the host's wait for a processor, with distance and, where an origin is concerned, with the origins' queues (queues.go).
-//   - No estimate of a queue lasts 2 s without fresh evidence, so none can hold up the way round a later fault for long.
+//   - Only an origin says how full it is, and it decides whether to send a second copy (origin.go). Its word lasts under a second,
+//     so none can hold up the way round a later fault for long.
 //   - Pieces that arrive twice draw on a budget. While that is spent, no piece is asked of a second peer (budget.go).
 //
 // Each rule has a scenario that fails without it: see testdata/README.md.

@@ -2,8 +2,8 @@
 # N1704: R3, R17 (promise 4): reads take at most 2 s if each guest has 4.2 MB/s "on the origins' links together". No fault is needed.
 # Six guests read at a site whose origin has 64 Mb/s. The other site's origin is unlimited, as near, and stays idle, while reads take about 4 s.
 # At 20 Mb/s or less, the hosts go round their own origin in time.
-# Cause: Scheduler.origin (internal/swarm/sched/choose.go) passes over a backed-up origin only for one of the same site, and no hedge is due,
-# probably since queueAt (queues.go) credits the idle origin with the queue that relays report of the full one.
+# The cause was that a backed-up origin is passed over only for one of the same site, and that no hedge was due, since hosts
+# credited the idle origin with the queue that relays reported of the full one.
 # CONTROL=1 puts both origins at the hosts' site. RATE and HOSTS change the set-up.
 # Timed.
 # Runs alone.
