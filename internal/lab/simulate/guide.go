@@ -2,6 +2,7 @@ package simulate
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"swarmboot/internal/image/piece"
@@ -40,6 +41,10 @@ func newGuide(ctx context.Context, m *image, plan piece.Ref) (*guide, error) {
 }
 
 func (g *guide) Prefetch(_ uint64, refs []piece.Ref, urgency piece.Urgency) {
+	refs = slices.Clone(refs)
+	for i := range refs {
+		refs[i].Stripe = 0 // simulated guests read by names
+	}
 	switch urgency {
 	case piece.Idle:
 		g.idle = g.renamed(g.idle, refs)
