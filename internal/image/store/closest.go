@@ -10,11 +10,12 @@ import (
 	"swarmboot/internal/image/piece"
 )
 
-// Closest is ClosestAmong all of the store's releases, however long their samples take. It passes over commits, whose successors
+// Closest is ClosestAmong the store's releases, however long their samples take. It passes over commits, whose successors
 // no host would follow.
 func (s *Store) Closest(ctx context.Context, r Record) piece.Name {
 	images, _ := s.Images() // binding the name reports any failure
 	releases := slices.DeleteFunc(images, func(image Record) bool { return image.Commit })
+	releases = releases[max(0, len(releases)-MaxCompared):]
 	return s.ClosestAmong(ctx, r, releases, len(releases))
 }
 

@@ -20,6 +20,8 @@ import (
 const (
 	// maxSample tells a share of an image to within 2%. A kept sample takes 8 to 16 KiB, so those of a year's releases take 50 MB.
 	maxSample = 4 << 10
+	// MaxCompared is how many of the newest releases can become a parent. It bounds their samples to 128 MiB.
+	MaxCompared = 8 << 10
 	// freshSamples is how many images that are being published keep their samples from one step to the next.
 	freshSamples = 16
 
@@ -150,8 +152,8 @@ func (s *Store) loadSample(digest piece.Name) bool {
 	return true
 }
 
-// KeepSamples gets the samples of some releases ready for Closest, the newest first, and drops those of images that have no record.
-// It calls yield before each one that it has to make. Calls must not overlap.
+// KeepSamples gets the samples of some releases ready for Closest, the newest first, and drops those that are too old or
+// whose images have no record. It calls yield before each one that it has to make. Calls must not overlap.
 func (s *Store) KeepSamples(ctx context.Context, releases []Record, yield func()) {
 	if !s.samples.listed {
 		files, err := s.list(samplesDir)
@@ -166,8 +168,12 @@ func (s *Store) KeepSamples(ctx context.Context, releases []Record, yield func()
 	s.samples.mu.Lock()
 	digests := slices.Collect(maps.Keys(s.samples.kept))
 	s.samples.mu.Unlock()
+	compared := make(map[piece.Name]bool, len(releases))
+	for i := range releases {
+		compared[releases[i].Digest] = true
+	}
 	for _, digest := range digests {
-		if len(s.NamesOf(digest)) == 0 {
+		if !compared[digest] && (len(releases) >= MaxCompared || len(s.NamesOf(digest)) == 0) {
 			_ = s.fs.Remove(s.path(samplesDir, digest.String())) // likewise
 			s.samples.mu.Lock()
 			delete(s.samples.kept, digest)

@@ -27,14 +27,19 @@ func (u *Uploads) chooseParent(ctx context.Context, record *store.Record) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, guessTimeout)
 	defer cancel()
-	record.Parent = u.config.Store.ClosestAmong(ctx, *record, u.config.Catalog.Releases(), awaitedSamples)
+	record.Parent = u.config.Store.ClosestAmong(ctx, *record, u.candidates(), awaitedSamples)
+}
+
+// candidates lists the releases that can become a parent.
+func (u *Uploads) candidates() []store.Record {
+	return u.config.Catalog.Newest(false, store.MaxCompared)
 }
 
 // keepSamples samples each release ahead of the publishes that will be compared with it.
 func (u *Uploads) keepSamples() {
 	for {
 		changed := u.config.Catalog.Changed()
-		u.config.Store.KeepSamples(u.ctx, u.config.Catalog.Releases(), func() { u.config.Guests.Yield(u.ctx, false) })
+		u.config.Store.KeepSamples(u.ctx, u.candidates(), func() { u.config.Guests.Yield(u.ctx, false) })
 		select {
 		case <-changed:
 		case <-u.ctx.Done():
