@@ -12,6 +12,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/recent"
 	"swarmboot/internal/platform/vfs"
@@ -24,6 +25,10 @@ const (
 	MaxCompared = 8 << 10
 	// freshSamples is how many images that are being published keep their samples from one step to the next.
 	freshSamples = 16
+	// An image with manyLeaves, about 15 GB, almost surely has a bound below leafBound. About 16 pieces of a leaf are within that.
+	manyLeaves, leafBound = 512, math.MaxUint64 >> 5
+	// keptLeaves are those of nine images of 80 GB, and take 10 to 20 MB.
+	keptLeaves = 24 << 10
 
 	// See docs/formats/store.md.
 	samplesDir  = "samples"
@@ -51,9 +56,10 @@ func shorten(key, highest uint64) uint32 { return uint32(key >> max(0, bits.Len6
 
 // samples vouch for nothing: a wrong one would only spoil a guess.
 type samples struct {
-	mu    sync.Mutex
-	fresh recent.Map[sample] // by the key of a digest
-	kept  map[piece.Name]keptSample
+	mu     sync.Mutex
+	fresh  recent.Map[sample]    // by the key of a digest
+	leaves recent.Map[[]sampled] // by the key of a leaf, its pieces up to leafBound
+	kept   map[piece.Name]keptSample
 	// listed means that KeepSamples has seen the folder, and so has every file's sample in kept.
 	listed bool
 }
@@ -73,7 +79,7 @@ func (m *samples) keep(digest piece.Name, kept keptSample) {
 	m.kept[digest] = kept
 }
 
-// sampleOf walks an image's index, unless it has just done so. It leaves out what unreadable pages cover.
+// sampleOf reads an image's index, unless it has just done so. It leaves out what unreadable pages cover.
 func (s *Store) sampleOf(ctx context.Context, r Record) sample {
 	s.samples.mu.Lock()
 	m, known := s.samples.fresh.Get(r.Digest.Key())
@@ -81,17 +87,52 @@ func (s *Store) sampleOf(ctx context.Context, r Record) sample {
 	if known {
 		return m
 	}
-	m = sample{highest: math.MaxUint64, whole: true}
-	sizes := map[uint64]uint32{}
-	err := s.walk(ctx, r.Digest, r.Size, func(ref piece.Ref, readable bool) {
-		m.whole = m.whole && readable
-		if k := ref.Name.Key(); k <= m.highest {
-			sizes[k] = ref.Size
+	o, err := s.outline(ctx, r.Digest, r.Size)
+	if err != nil {
+		return sample{}
+	}
+	leaves := slices.Concat(o.leaves...)
+	if len(leaves) >= manyLeaves {
+		if m = s.sampleUpTo(ctx, o, leaves, leafBound); m.highest < leafBound { // so any higher start would have ended there too
+			return m
 		}
-		if len(sizes) > maxSample {
-			m.highest /= 2
-			maps.DeleteFunc(sizes, func(k uint64, _ uint32) bool { return k > m.highest })
+	}
+	return s.sampleUpTo(ctx, o, leaves, math.MaxUint64)
+}
+
+// sampleUpTo lowers a bound until the sample is small enough. From leafBound it reads only the leaves that it has not lately seen.
+func (s *Store) sampleUpTo(ctx context.Context, o outline, leaves []index.Branch, bound uint64) sample {
+	m, sizes := sample{highest: bound, whole: len(o.unreadable) == 0}, map[uint64]uint32{}
+	add := func(pieces []sampled) {
+		for _, p := range pieces {
+			if p.key <= m.highest {
+				sizes[p.key] = p.size
+			}
+			for len(sizes) > maxSample {
+				m.highest /= 2
+				maps.DeleteFunc(sizes, func(key uint64, _ uint32) bool { return key > m.highest })
+			}
 		}
+	}
+	add(upTo(o.upper, bound))
+	var unseen []index.Branch
+	for _, leaf := range leaves {
+		if pieces, seen := s.samples.ofLeaf(leaf.Ref.Name); seen && bound == leafBound {
+			add(pieces)
+		} else {
+			unseen = append(unseen, leaf)
+		}
+	}
+	err := s.readLeaves(ctx, unseen, func(leaf piece.Ref, refs []piece.Ref) error {
+		m.whole = m.whole && len(refs) > 0
+		if bound == leafBound && len(refs) > 0 {
+			pieces := upTo(refs, leafBound)
+			s.samples.noteLeaf(leaf.Name, pieces)
+			add(pieces)
+		} else {
+			add(upTo(refs, m.highest))
+		}
+		return ctx.Err()
 	})
 	m.keys, m.whole = slices.Sorted(maps.Keys(sizes)), m.whole && err == nil
 	var sum uint64
@@ -100,6 +141,33 @@ func (s *Store) sampleOf(ctx context.Context, r Record) sample {
 		m.bytes = append(m.bytes, sum)
 	}
 	return m
+}
+
+type sampled struct {
+	key  uint64
+	size uint32
+}
+
+func upTo(refs []piece.Ref, bound uint64) (pieces []sampled) {
+	for i := range refs {
+		if key := refs[i].Name.Key(); key <= bound {
+			pieces = append(pieces, sampled{key, refs[i].Size})
+		}
+	}
+	return pieces
+}
+
+func (m *samples) ofLeaf(leaf piece.Name) ([]sampled, bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.leaves.Get(leaf.Key())
+}
+
+func (m *samples) noteLeaf(leaf piece.Name, pieces []sampled) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.leaves.Limit = keptLeaves
+	m.leaves.Set(leaf.Key(), pieces)
 }
 
 // freshSampleOf is sampleOf for an image that is being published.

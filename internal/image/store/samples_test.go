@@ -2,11 +2,14 @@ package store
 
 import (
 	"context"
+	"encoding/binary"
 	"math"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
+	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/must"
@@ -45,9 +48,49 @@ func TestAGuessReadsNoIndexOfAnOlderRelease(t *testing.T) {
 		t.Errorf("beside a damaged sample, the closest is %s", got)
 	}
 	must.Pass(t, s.Drop(t.Context(), "other"))
+	releases = releases[:2]
 	guess()
 	if files := mustList(t, s, samplesDir); !slices.Equal(files, []string{releases[0].Digest.String()}) {
 		t.Errorf("the samples that are left are %v", files)
+	}
+}
+
+func TestALargeImagesSampleIsTheSameFromTheLeavesThatAreKnown(t *testing.T) {
+	const pieces, changed = 600 * manyLeaves, 2000
+	disk := &countingFS{FS: crashfs.New(1)}
+	s := open(t, disk, "store")
+	s.packBytes = 1 << 30
+	indexOf := func(version byte) (r Record) { // no piece needs to be stored
+		w := must.Get(s.NewWriter())
+		b := index.NewBuilder(func(name piece.Name, stored []byte) error {
+			if s.Has(name) {
+				return nil
+			}
+			return w.Add(name, stored)
+		})
+		for n := range pieces {
+			seed := binary.BigEndian.AppendUint32(nil, uint32(n))
+			if n < changed {
+				seed = append(seed, version)
+			}
+			must.Do(b.Add(index.Entry{Offset: r.Size, Length: piece.BlockSize, Ref: piece.Ref{Name: piece.Sum(seed), Size: uint32(1 + n%1000)}}))
+			r.Size += piece.BlockSize
+		}
+		r.Digest = must.Get(b.Finish(r.Size))
+		must.Pass(t, w.Commit())
+		return r
+	}
+	first := indexOf(1)
+	packs, next := mustList(t, s, packsDir), indexOf(2)
+	o := must.Get(s.outline(t.Context(), next.Digest, next.Size))
+	want := s.sampleUpTo(t.Context(), o, slices.Concat(o.leaves...), math.MaxUint64)
+	s.sampleOf(t.Context(), first)
+	for _, name := range packs { // with every leaf that has not changed
+		must.Pass(t, disk.Remove(s.path(packsDir, name)))
+	}
+	must.Get(s.refresh())
+	if got := s.sampleOf(t.Context(), next); !got.whole || !reflect.DeepEqual(got, want) {
+		t.Errorf("it has %d pieces up to %x, and not %d up to %x", len(got.keys), got.highest, len(want.keys), want.highest)
 	}
 }
 

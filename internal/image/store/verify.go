@@ -12,37 +12,6 @@ import (
 	"swarmboot/internal/image/piece"
 )
 
-// walk calls visit for each page and piece of an image. If a page cannot be read, readable
-// is false and what it covers is left out. size may be index.AnySize.
-func (s *Store) walk(ctx context.Context, digest piece.Name, size int64, visit func(ref piece.Ref, readable bool)) error {
-	var page lastPage
-	return index.New(&page, digest, size).Walk(ctx, piece.Bulk,
-		func(ref piece.Ref, _, _ int64) error {
-			var err error
-			page, err = s.readFrom(s.table.Load(), ref.Name, page) // the index is done with the last one
-			if err != nil {
-				page, err = s.Read(ref.Name) // which looks for new packs
-			}
-			if ref.Name == digest { // no page states the root's size
-				ref.Size = uint32(len(page))
-			}
-			visit(ref, err == nil)
-			if err != nil {
-				return index.ErrSkipPage
-			}
-			return nil
-		},
-		func(e index.Entry) error {
-			visit(e.Ref, true)
-			return nil
-		})
-}
-
-// lastPage supplies a walk with the page that it has just announced.
-type lastPage []byte
-
-func (p *lastPage) Get(context.Context, piece.Ref, piece.Need) ([]byte, error) { return *p, nil }
-
 // Missing lists an image's pages and pieces that are absent or damaged, as far as the pages present tell.
 // It reads only the pages above the leaves, the leaves of sections that are new to the store, and the copies whose last read failed.
 func (s *Store) Missing(ctx context.Context, r Record) ([]piece.Ref, error) {

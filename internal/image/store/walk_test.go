@@ -19,7 +19,8 @@ func TestAWalkHoldsOneLeafAtATime(t *testing.T) {
 	var before, after runtime.MemStats
 	visits := 0
 	runtime.ReadMemStats(&before)
-	must.Pass(t, s.walk(t.Context(), m.Digest, m.Size, func(piece.Ref, bool) { visits++ }))
+	leaves := slices.Concat(must.Get(s.outline(t.Context(), m.Digest, m.Size)).leaves...)
+	must.Pass(t, s.readLeaves(t.Context(), leaves, func(_ piece.Ref, refs []piece.Ref) error { visits += len(refs); return nil }))
 	runtime.ReadMemStats(&after)
 	if allocated := after.TotalAlloc - before.TotalAlloc; visits < pieces || allocated > 1<<20 {
 		t.Errorf("%d visits allocated %d bytes", visits, allocated)
