@@ -9,9 +9,10 @@
 //	appended      It is in the log and the map, so reads see it.
 //	acknowledged  An ack file covers it, so the guest may be told that the write is done. It survives the death of the process.
 //	synced        It is on the device. Disk.durable is the end of such records.
-//	flushed       The mark, which is synced after the log, covers it too, so a flush may return. Disk.marked is the end of such records.
+//	marked        The mark, which is synced after the log, covers it too. Disk.marked is the end of such records.
+//	flushed       It is marked, or the write-ahead log (WAL) has a synced copy, so a flush may return. Disk.flushed is the end of such records.
 //
-// Always, Disk.marked <= Disk.durable <= Disk.end. If there is no room for an ack file, or the node cannot identify the kernel's boot or
+// Always, Disk.marked <= Disk.durable <= Disk.end, and Disk.marked <= Disk.flushed <= Disk.end. If there is no room for an ack file, or the node cannot identify the kernel's boot or
 // the file system's mounting, a write is flushed before it is acknowledged.
 //
 // The ack file and the mark protect no data. They let Open tell a log that has lost records from one that a power loss has cut short.
@@ -34,8 +35,10 @@
 //     so neither misplaced bytes nor a guest's imitation of a record can pass for one.
 //   - A write never reads the base, so it never waits for the network. A read never waits for a write, a sync or a compaction.
 //   - A failed or torn write leaves each sector old or new.
-//   - A checkpoint replaces the last only after every record that it relies on has been flushed. A segment is removed only after
+//   - A checkpoint replaces the last only after every record that it relies on has been marked. A segment is removed only after
 //     a checkpoint that does not need it is durable.
+//   - The WAL holds only whole, checked records, which follow the mark without a gap and lie in one segment whose name is durable.
+//     Its sectors are used again only after the mark has passed them. Open and Close leave a mark without a WAL.
 //   - A torn record is erased from the device before another takes its place.
 //   - A pass of compaction sets aside all the room that it needs, under the limit and on the host, so no guest can keep it from finishing.
 //     A write that lacks room meanwhile waits for the pass.

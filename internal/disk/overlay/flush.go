@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"time"
+	"sync/atomic"
 
 	"swarmboot/internal/platform/vfs"
 )
@@ -32,24 +32,37 @@ func (d *Disk) logEnd() int64 {
 
 // Flush makes every finished write survive a power loss, and any later loss of it be noticed. Concurrent flushes share one sync.
 // After a sync has failed, every flush and write fails until the overlay is opened again.
-func (d *Disk) Flush() error {
-	d.mu.Lock()
-	d.flushes.flushed()
-	d.mu.Unlock()
-	return d.flush()
+func (d *Disk) Flush() error { return d.flushQuickly() }
+
+func (d *Disk) flushQuickly() error {
+	return d.syncUntil(&d.flushed, func() error {
+		if done, err := d.syncAhead(); done || err != nil {
+			return err
+		}
+		return d.syncLog()
+	})
 }
 
-// flush is Flush for the overlay's own needs, which say nothing of the guest's habits.
-func (d *Disk) flush() error {
+// flush is Flush for the overlay's own needs, which the WAL does not meet: the log itself is durable afterwards.
+func (d *Disk) flush() error { return d.syncUntil(&d.marked, d.syncLog) }
+
+// syncUntil calls sync under d.syncing, unless a position has reached what is now the end of the log.
+func (d *Disk) syncUntil(reached *atomic.Int64, sync func() error) error {
 	target := d.logEnd()
-	if d.marked.Load() < target {
+	if reached.Load() < target {
 		d.syncing.Lock()
 		defer d.syncing.Unlock()
 	}
-	if err := d.usable(); err != nil || d.marked.Load() >= target {
+	if err := d.usable(); err != nil || reached.Load() >= target {
 		return err
 	}
-	return d.syncLog()
+	return sync()
+}
+
+// noteFlushed lets the flushes up to a position return. The caller holds d.syncing.
+func (d *Disk) noteFlushed(pos int64) {
+	d.raiseWatermark(pos)
+	d.flushed.Store(max(pos, d.flushed.Load()))
 }
 
 // syncLog makes the whole log durable, and then the mark, which must never be ahead of it. The caller holds d.syncing.
@@ -68,7 +81,7 @@ func (d *Disk) syncRecords() error {
 	if err := d.syncFailure(); err != nil || end == durable {
 		return err
 	}
-	began, head := time.Now(), log[len(log)-1]
+	head := log[len(log)-1]
 	grown := head.start >= durable // the log has a new segment
 	err := syncSince(log, durable)
 	if err == nil && grown {
@@ -77,7 +90,6 @@ func (d *Disk) syncRecords() error {
 	if err != nil {
 		return d.failedSync(err)
 	}
-	d.worthPadding.Store(end-durable < d.policy.padding/2 && time.Since(began) >= d.policy.slowSync)
 	d.durable.Store(end)
 	if grown {
 		d.syncedBefore(head.start)

@@ -78,7 +78,7 @@ func TestOverwritingTakesBoundedSpace(t *testing.T) {
 	defer d.Close()
 	for i := range int64(2000) {
 		must.Pass(t, d.WriteAt(noise(1, 1000), i*7919%(diskSize-1000)))
-		if used := usedWithSpill(t, disk, d); used > 2*diskSize+8*tiny.slack || d.Usage() > used+tiny.slotSize() || d.Usage() < used-markSize-tiny.padding {
+		if used := usedWithSpill(t, disk, d); used > 2*diskSize+8*tiny.slack || d.Usage() > used+tiny.slotSize() || d.Usage() < used-markSize {
 			t.Fatalf("%d bytes on disk, and Usage says %d", used, d.Usage())
 		}
 	}

@@ -50,9 +50,7 @@ func expectRefused(t *testing.T, disk *crashfs.FS, what ...string) {
 // written returns an overlay that was killed after that many flushed writes, two to a segment.
 func written(t *testing.T, writes, checkpointAfter int64) (disk *crashfs.FS, want []byte) {
 	disk = created(t, uint64(writes))
-	p := tiny
-	p.padding = 0
-	d := stepwise(opened(t, disk, p))
+	d := stepwise(opened(t, disk, tiny))
 	defer d.Close()
 	for i := range writes {
 		must.Pass(t, d.WriteAt(noise(uint64(i), 7000), i*8192), d.Flush())

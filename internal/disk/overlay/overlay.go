@@ -78,14 +78,14 @@ type Disk struct {
 	maintaining sync.Mutex // one compaction or checkpoint at a time
 	failure     failure    // of maintenance; changed under maintaining
 
-	syncing      sync.Mutex // held for a sync; guards the writing of the mark
-	mark         vfs.File
-	durable      atomic.Int64 // the log is synced up to here; set under syncing
-	marked       atomic.Int64 // the mark is known to say so, durably, up to here; set under syncing
-	worthPadding atomic.Bool  // the last sync was small, and waited for a device
+	syncing sync.Mutex // held for a sync; guards the writing of the mark and the WAL
+	mark    vfs.File
+	durable atomic.Int64 // the log is synced up to here; set under syncing
+	marked  atomic.Int64 // the mark is known to say so, durably, up to here; set under syncing
+	flushed atomic.Int64 // the mark or the WAL covers the log up to here; set under syncing
+	wal     wal
 
 	appending sync.Mutex // held from choosing a record's position until it is in the map
-	padded    int64      // zeros have been written up to this log position; changed under appending
 	torn      bool       // the device may hold some of a failed record after the log; changed under appending
 	staged    bool       // a write awaits Acknowledge
 	ackFiles  ackFiles
@@ -99,7 +99,6 @@ type Disk struct {
 	spill    spillFile    // changed under appending too
 	revision uint64       // starts at random, and counts the guest's records
 	tally    tally
-	flushes  flushGuesser
 
 	files   openFiles
 	readers *semaphore.Weighted
@@ -190,7 +189,7 @@ func open(disk vfs.FS, dir string, base Base, size int64, p policy) (*Disk, erro
 // Size returns the size of the guest's disk.
 func (d *Disk) Size() int64 { return d.size }
 
-// Usage returns the bytes that the overlay takes on disk, apart from up to 1 MiB of padding.
+// Usage returns the bytes that the overlay takes on disk, apart from up to 1 MiB for the WAL.
 func (d *Disk) Usage() int64 {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
@@ -214,8 +213,10 @@ func (d *Disk) Close() error {
 	defer d.syncing.Unlock()
 	d.appending.Lock()
 	defer d.appending.Unlock()
+	d.wal.size = 0 // a closed overlay has none, so earlier releases can open it
 	err := d.syncLog()
 	if err == nil {
+		d.freeWAL()
 		d.dropAckFiles("")
 	}
 	return errors.Join(err, d.release())

@@ -32,7 +32,7 @@ var crowded = func() *Budget {
 }()
 
 // tiny makes a few dozen small writes go through every kind of maintenance.
-var tiny = policy{segmentSize: 12 << 10, recordSize: 8 << 10, slack: 16 << 10, pageExtents: 4, budget: crowded, padding: 12 << 10}
+var tiny = policy{segmentSize: 12 << 10, recordSize: 8 << 10, slack: 16 << 10, pageExtents: 4, budget: crowded}
 
 type memoryBase []byte
 

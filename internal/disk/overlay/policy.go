@@ -4,13 +4,14 @@ import (
 	"log/slog"
 	"math"
 	"sync/atomic"
-	"time"
 )
 
 const (
 	replayPerRecord = 2048 // the cost of replaying a record, as the bytes that take as long to check
-	// maxPadding made a boot's flushes quicker than 256 KiB did, and 4 KB ones hardly slower. See journal/overlay.md.
-	maxPadding = 1 << 20
+	// maxWAL takes all but about 30 of a boot's 550 flushes. It must fit in a recordBuffer.
+	maxWAL = 1 << 20
+	// walAfter small flushes have waited about as long as it takes to make a WAL.
+	walAfter = 8
 	// maxSegmentSize weighs descriptors, of which each segment takes one, against the room that compaction needs to move one.
 	maxSegmentSize = 16 << 20
 	// maxSlack has writes wait once twice as much is to be replayed. With 512 MiB, reopening took over 1 s of a 2 s restart.
@@ -30,8 +31,8 @@ type policy struct {
 	recordSize  int64         // the most data in one record; a multiple of chunkSize
 	slack       int64         // the garbage, or the replay, that is worth a pass of maintenance
 	pageExtents int           // the most in one page of the map
-	padding     int64         // zeros written ahead of the log at a time
-	slowSync    time.Duration // a quicker sync has met no device, so padding would gain nothing
+	wal         int64         // the bytes of the mark's file, once it has a WAL; 0 = it never has
+	walAfter    int           // small flushes before that
 }
 
 func newPolicy(limit int64) policy {
@@ -41,9 +42,11 @@ func newPolicy(limit int64) policy {
 		p.slack = min(p.slack, max(limit/4, chunkSize))
 	}
 	p.recordSize = min(maxRecord, p.segmentSize/chunkSize*chunkSize)
-	p.padding, p.slowSync = min(maxPadding, p.segmentSize), 30*time.Microsecond
+	p.wal, p.walAfter = min(maxWAL, p.segmentSize), walAfter
 	return p
 }
+
+func (p policy) walSectors() int64 { return max(0, p.wal/sectorSize-1) }
 
 // slotSize is the room for one page in the spill file.
 func (p policy) slotSize() int64 { return int64(p.pageExtents+2) * extentSize }
@@ -91,7 +94,7 @@ func (d *Disk) room() int64 {
 		return math.MaxInt64
 	}
 	spill := int64(max(d.spill.slots, len(d.extents.pages)-1)) * d.policy.slotSize()
-	return d.policy.limit - d.policy.padding - d.tally.log - spill - max(d.tally.checkpoint, d.nextCheckpoint()) - d.nextCheckpoint()
+	return d.policy.limit - d.policy.wal - d.tally.log - spill - max(d.tally.checkpoint, d.nextCheckpoint()) - d.nextCheckpoint()
 }
 
 func (d *Disk) nextCheckpoint() int64 { return checkpointSize(len(d.segments)+2, d.extents.count+4) }

@@ -116,6 +116,21 @@ func (s salt) checkChunks(p []byte, pos int64) (total uint32, ok bool) {
 	return total, true
 }
 
+// allSound reports whether p, found at pos, is a run of whole and sound records.
+func (s salt) allSound(p []byte, pos int64) bool {
+	for len(p) > 0 {
+		h, sound := s.parseHeader(p, pos)
+		if !sound || h.size() > int64(len(p)) {
+			return false
+		}
+		if sum, sound := s.checkChunks(p[headerSize:h.size()], pos+headerSize); !sound || sum != h.bodySum {
+			return false
+		}
+		p, pos = p[h.size():], pos+h.size()
+	}
+	return true
+}
+
 // within reports whether [off, off+length) lies in [0, size).
 func within(off, length, size int64) bool {
 	return off >= 0 && length >= 0 && off <= size && length <= size-off

@@ -31,13 +31,17 @@ func (d *Disk) recover() error {
 	if version == optionalMark {
 		flag = os.O_CREATE
 	}
-	marked, exact, markErr := d.openMark(flag)
+	m, markErr := d.openMark(flag)
 	if markErr != nil && (version != optionalMark || !errors.Is(markErr, errNoMark)) {
 		return markErr
 	}
-	durable := max(d.end, marked)
+	flushed, err := d.restoreFromWAL(m, starts)
+	if err != nil {
+		return err
+	}
+	durable := max(d.end, m.pos)
 	// Only an exact mark shows that what cannot be read was never flushed.
-	unflushed := func(err error) bool { return exact && d.end >= durable && errors.Is(err, syscall.EIO) }
+	unflushed := func(err error) bool { return m.exact && d.end >= max(durable, flushed) && errors.Is(err, syscall.EIO) }
 	stop, err := d.replay(starts, durable)
 	if err != nil {
 		return err
@@ -56,10 +60,10 @@ func (d *Disk) recover() error {
 		if err != nil && !unflushed(err) {
 			return err
 		}
-		marked = max(marked, proven)
+		flushed = max(flushed, proven)
 	}
-	if d.end < marked {
-		return fmt.Errorf("%w: its log was flushed up to byte %d, but is sound only up to %d", ErrDamaged, marked, d.end)
+	if d.end < flushed {
+		return fmt.Errorf("%w: its log was flushed up to byte %d, but is sound only up to %d", ErrDamaged, flushed, d.end)
 	}
 	if d.end < acknowledged {
 		return errLostUnflushed(acknowledged, d.end, stop)
@@ -72,8 +76,8 @@ func (d *Disk) recover() error {
 		return err
 	}
 	d.watermark.Store(d.end)
-	if version != formatVersion {
-		_ = d.saveCheckpoint() // on a full disk, a later checkpoint brings the new version
+	if version != formatVersion && d.saveCheckpoint() != nil { // on a full disk, a later checkpoint brings the new version
+		d.policy.wal = 0 // since the old version excuses a lost mark
 	}
 	return nil
 }
@@ -235,8 +239,8 @@ func (d *Disk) settle(starts []int64, durable int64) error {
 		return err
 	}
 	d.durable.Store(d.end)
-	if d.end > 0 {
-		_ = d.resyncMark() // the disk can be read without, and the first flush tries again
+	if d.end > 0 && d.resyncMark() == nil { // the disk can be read without, and the first flush tries again
+		d.freeWAL()
 	}
 	if n := len(d.segments); n > 0 {
 		d.syncedBefore(d.segments[n-1].start)

@@ -32,7 +32,7 @@ func (h *smallHost) guest() *Disk {
 	path := fmt.Sprint(dir, h.guests)
 	must.Pass(h.t, Create(h, path))
 	p := newPolicy(0)
-	p.segmentSize, p.recordSize, p.padding, p.room = 64<<10, 64<<10, 16<<10, h.room
+	p.segmentSize, p.recordSize, p.wal, p.room = 64<<10, 64<<10, 16<<10, h.room
 	d := must.Get(open(h, path, image, 2*hostSize, p))
 	h.t.Cleanup(func() { must.Pass(h.t, d.Close()) })
 	return d

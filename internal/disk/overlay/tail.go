@@ -6,7 +6,6 @@ import "os"
 
 // cutTail removes what follows the last record. Of a torn one it leaves a byte, which tells the next Open that it is yet to be erased.
 func (d *Disk) cutTail(head *segment) error {
-	d.padded = d.end
 	length := d.end - head.start
 	if d.torn {
 		length++
@@ -23,7 +22,7 @@ func (d *Disk) eraseTail(head *segment) error {
 		return err
 	}
 	defer file.Close()
-	_, _ = file.WriteAt(zeros[:1], d.end-head.start) // the kernel takes that block for clean if it has failed to write an earlier cut
+	_, _ = file.WriteAt([]byte{0}, d.end-head.start) // the kernel takes that block for clean if it has failed to write an earlier cut
 	if err := d.cutTail(head); err != nil {
 		return err
 	}

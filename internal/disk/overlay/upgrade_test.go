@@ -27,13 +27,12 @@ func (w withoutSyncs) OpenFile(path string, flag int, perm fs.FileMode) (vfs.Fil
 type fileWithoutSyncs struct{ vfs.File }
 
 func (fileWithoutSyncs) Sync() error { return nil }
-func (fileWithoutSyncs) StartSync()  {}
 
 // ranUnsynced returns an overlay that has been written, compacted and reopened after a kill, without one sync.
 func ranUnsynced(t *testing.T, seed uint64) (*crashfs.FS, *history) {
 	disk, h := crashfs.New(seed), newHistory(blankDisk())
 	forbidSyncs := func(op crashfs.Op) error {
-		if op.Kind == crashfs.Sync || op.Kind == crashfs.SyncDir || op.Kind == crashfs.StartSync {
+		if op.Kind == crashfs.Sync || op.Kind == crashfs.SyncDir {
 			t.Errorf("an unsynced overlay did %v", op)
 		}
 		return nil

@@ -30,8 +30,8 @@ func (d *Disk) Acknowledge() error {
 func (d *Disk) Zero(off, length int64) error { return d.finishChange(d.zero(off, length)) }
 
 func (d *Disk) finishChange(err error) error {
-	if err == nil && (d.writeThrough || d.unnoted.Load() > d.marked.Load()) {
-		return d.flush()
+	if err == nil && (d.writeThrough || d.unnoted.Load() > d.flushed.Load()) {
+		return d.flushQuickly()
 	}
 	return err
 }
@@ -46,16 +46,7 @@ func (d *Disk) write(p []byte, off int64, by author) error {
 		return err
 	}
 	defer d.appending.Unlock()
-	if err := d.appendData(p, off, by); err != nil {
-		return err
-	}
-	d.mu.Lock()
-	flushFollows := d.flushes.wrote(off, off+length)
-	d.mu.Unlock()
-	if flushFollows {
-		d.segments[len(d.segments)-1].unsynced().StartSync()
-	}
-	return nil
+	return d.appendData(p, off, by)
 }
 
 func (d *Disk) zero(off, length int64) error {
@@ -136,7 +127,6 @@ func (d *Disk) appendRecord(h header, data []byte, by author) error {
 	}
 	d.wakeIfDue()
 	d.mu.Unlock()
-	d.pad(head)
 	return err
 }
 
@@ -154,22 +144,6 @@ func (d *Disk) noteAck(size int64) error {
 		d.raiseWatermark(d.end + size)
 	}
 	return err
-}
-
-var zeros [maxPadding]byte
-
-// pad writes zeros ahead of the log for a guest that flushes often. A sync that only overwrites
-// has no metadata to commit, and takes half the time. The caller holds d.appending.
-func (d *Disk) pad(head *segment) {
-	n := min(d.policy.padding, head.start+d.policy.segmentSize-d.end)
-	if d.end < d.padded || n <= 0 || !d.worthPadding.Load() || d.end-d.durable.Load() > d.policy.padding {
-		return
-	}
-	if !d.policy.room.take(d.claim(), n) {
-		return
-	}
-	_, _ = head.unsynced().WriteAt(zeros[:n], d.end-head.start) // the log is as good without
-	d.padded = d.end + n
 }
 
 // apply takes in the record at the end of the log, which is in s. It must follow loadPages.

@@ -88,11 +88,7 @@ func (f *osFile) Size() (int64, error) {
 
 func (f *osFile) Sync() error { return os.NewSyscallError("fdatasync", f.control(unix.Fdatasync)) }
 
-func (f *osFile) StartSync() {
-	if !f.inMemory {
-		_ = f.control(func(fd int) error { return unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE) })
-	}
-}
+func (f *osFile) InMemory() bool { return f.inMemory }
 
 // Evict must wait for the dirty blocks, since one of them keeps a whole large folio in memory.
 func (f *osFile) Evict() error {

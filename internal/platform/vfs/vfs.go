@@ -51,8 +51,8 @@ type File interface {
 	Size() (int64, error)
 	Truncate(size int64) error
 	Sync() error
-	// StartSync has the device begin on what Sync will need. It promises nothing, and leaves any failure for Sync to report.
-	StartSync()
+	// InMemory reports whether the file has no device, as on tmpfs, so that Sync costs nothing.
+	InMemory() bool
 	// FreePreallocated gives back the room that the file system has set aside past the file's end, as XFS does with up to as much
 	// again as a growing file has. It writes no data out, unlike Truncate there, and must not run beside a write that extends the file.
 	FreePreallocated()

@@ -21,21 +21,20 @@ type Kind string
 
 // The operations that a hook sees. Create is an OpenFile with O_CREATE or O_TRUNC.
 const (
-	Open      Kind = "open"
-	Read      Kind = "read"
-	TryRead   Kind = "tryread"
-	ReadDir   Kind = "readdir"
-	Stat      Kind = "stat"
-	Create    Kind = "create"
-	Write     Kind = "write"
-	Truncate  Kind = "truncate"
-	Sync      Kind = "sync"
-	StartSync Kind = "startsync"
-	Mkdir     Kind = "mkdir"
-	Rename    Kind = "rename"
-	Link      Kind = "link"
-	Remove    Kind = "remove"
-	SyncDir   Kind = "syncdir"
+	Open     Kind = "open"
+	Read     Kind = "read"
+	TryRead  Kind = "tryread"
+	ReadDir  Kind = "readdir"
+	Stat     Kind = "stat"
+	Create   Kind = "create"
+	Write    Kind = "write"
+	Truncate Kind = "truncate"
+	Sync     Kind = "sync"
+	Mkdir    Kind = "mkdir"
+	Rename   Kind = "rename"
+	Link     Kind = "link"
+	Remove   Kind = "remove"
+	SyncDir  Kind = "syncdir"
 )
 
 // Op is an operation that is about to happen.
@@ -46,7 +45,7 @@ type Op struct {
 
 // Changes reports whether the operation can change what is on the disk.
 func (op Op) Changes() bool {
-	return !slices.Contains([]Kind{Open, Read, TryRead, ReadDir, Stat, StartSync}, op.Kind)
+	return !slices.Contains([]Kind{Open, Read, TryRead, ReadDir, Stat}, op.Kind)
 }
 
 // ErrPowerLost is what operations return once CrashEach has cut the power.

@@ -197,8 +197,8 @@ func (f *file) Sync() error {
 	return err
 }
 
-// StartSync only tells the hook, since a crash may keep any unsynced write anyway.
-func (f *file) StartSync() { _ = f.do(StartSync, anyAccess, func() error { return nil }) }
+// InMemory is false, since the file stands for one on a device.
+func (*file) InMemory() bool { return false }
 
 // FreePreallocated has nothing to free.
 func (*file) FreePreallocated() {}
