@@ -8,6 +8,8 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"path/filepath"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -15,23 +17,33 @@ import (
 	"swarmboot/internal/platform/retry"
 )
 
-// Guests count as busy from 500 requests a second. Below that, wake-ups take under a twentieth of their time.
+// The limit keeps every processor of the machine awake, so its cost grows with the machine, and its gain with the requests.
+// It is held from 500 requests a second for each processor, so a request pays for at most 2 ms of idling. See journal/round-trips.md.
 // The period is also the longest that processors stay awake for nothing.
-const busyRequests, period = 50, 100 * time.Millisecond
+const requestsPerProcessor, period = 50, 100 * time.Millisecond
 
 // SleepInhibitor holds idle processors out of deep sleep while requests come fast. The kernel does the waiting, in its idle loop,
 // so no task loses time to it. Nothing runs while no requests come.
 type SleepInhibitor struct {
-	requests atomic.Int64  // in this period
-	enough   chan struct{} // has a token once they have reached busyRequests
+	busyRequests int64         // in a period
+	requests     atomic.Int64  // in this period
+	enough       chan struct{} // has a token once they have reached busyRequests
 }
 
 // New returns an inhibitor that does nothing until Run.
-func New() *SleepInhibitor { return &SleepInhibitor{enough: make(chan struct{}, 1)} }
+func New(processors int) *SleepInhibitor {
+	return &SleepInhibitor{busyRequests: int64(processors) * requestsPerProcessor, enough: make(chan struct{}, 1)}
+}
+
+// Processors counts those that the limit affects, which include any that this process may not use.
+func Processors() int {
+	all, _ := filepath.Glob("/sys/devices/system/cpu/cpu[0-9]*/cpuidle") // the pattern is sound
+	return max(len(all), runtime.NumCPU())
+}
 
 // Count notes one request. It never blocks.
 func (s *SleepInhibitor) Count() {
-	if s.requests.Add(1) == busyRequests {
+	if s.requests.Add(1) == s.busyRequests {
 		select {
 		case s.enough <- struct{}{}:
 		default:
@@ -60,7 +72,7 @@ func (s *SleepInhibitor) Run(ctx context.Context, hold func() (io.Closer, error)
 		}
 		for busy := true; busy; {
 			s.requests.Store(0)
-			busy = retry.Sleep(ctx, period) && s.requests.Load() >= busyRequests && !starved()
+			busy = retry.Sleep(ctx, period) && s.requests.Load() >= s.busyRequests && !starved()
 		}
 		held.Close()
 		select {

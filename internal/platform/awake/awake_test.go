@@ -48,7 +48,7 @@ func (m *machine) after(perSecond int, while time.Duration) bool {
 func TestProcessorsAreHeldOnlyWhileRequestsComeFastAndTheNodeIsNotStarved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
-		m := &machine{SleepInhibitor: New()}
+		m := &machine{SleepInhibitor: New(1)}
 		go m.run(ctx)
 		for _, step := range []struct {
 			what      string
@@ -80,9 +80,22 @@ func TestProcessorsAreHeldOnlyWhileRequestsComeFastAndTheNodeIsNotStarved(t *tes
 	})
 }
 
+func TestALargeMachineIsHeldOnlyForManyGuests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := &machine{SleepInhibitor: New(32)}
+		go m.run(t.Context())
+		if m.after(10_000, time.Second); m.holds.Load() != 0 {
+			t.Fatal("one guest kept 32 processors awake")
+		}
+		if !m.after(40_000, time.Second) || m.after(10_000, time.Second) {
+			t.Fatal("the limit did not come and go with the other guests")
+		}
+	})
+}
+
 func TestARefusalIsFinalAndBlocksNoRequest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		m := &machine{SleepInhibitor: New(), refusal: os.ErrPermission}
+		m := &machine{SleepInhibitor: New(1), refusal: os.ErrPermission}
 		go m.run(t.Context())
 		if m.after(3000, time.Second) || m.holds.Load() != 1 {
 			t.Fatalf("asked %d times, want once", m.holds.Load())
