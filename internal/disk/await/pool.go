@@ -16,34 +16,23 @@ const (
 	stuckAfter = 20 * time.Millisecond
 	// idleWaits in a row that bring nothing end a worker. One is too few, since the scheduler's signal ends a wait every 10 ms.
 	idleWaits = 2
-	// leastWanted workers leave one in the epoll set while the other serves a write.
-	leastWanted = 2
-	// A wait that is shorter than noSleep has found its event at hand.
-	noSleep = 5 * time.Microsecond
-	// sampleEvents take a busy worker a few milliseconds.
-	sampleEvents = 256
-	// Of those, so many are at hand if a worker serves about seven, or two and a half, each time that it wakes.
-	moreFrom, fewerBelow = 220, 150
 )
 
 // pool is an epoll set and its workers.
 type pool struct {
-	made  time.Time
 	epoll int
 	relay *Relay         // has stepped away exactly while no worker is free
 	users sync.WaitGroup // of epoll: the sources and the workers
 
-	mu             sync.Mutex
-	sources        map[int32]*Source
-	lastID         int32
-	workers        int
-	free           int
-	waiting        int  // free workers that are in the epoll set, or on their way there
-	term           int  // a worker is free if its term is this one
-	moved          bool // an event was taken since the last check
-	checked        bool // a check is due
-	wanted         int  // workers, by the work
-	events, atHand int  // in this sample, and how many of them no worker slept for
+	mu      sync.Mutex
+	sources map[int32]*Source
+	lastID  int32
+	workers int
+	free    int
+	waiting int  // free workers that are in the epoll set, or on their way there
+	term    int  // a worker is free if its term is this one
+	moved   bool // an event was taken since the last check
+	checked bool // a check is due
 }
 
 // Worker is the goroutine that runs a handler.
@@ -62,7 +51,7 @@ func newPool() (*pool, error) {
 		_ = unix.Close(epoll)
 		return nil, err
 	}
-	p := &pool{made: time.Now(), epoll: epoll, relay: relay, sources: map[int32]*Source{}, term: 1, wanted: leastWanted}
+	p := &pool{epoll: epoll, relay: relay, sources: map[int32]*Source{}, term: 1}
 	relay.StepAway()
 	go func() {
 		relay.Watch(func() {
@@ -101,7 +90,7 @@ func spareThreads() int { return goruntime.Unseen() - int(threads.Load()) }
 func MayWaitUnseen() bool { return spareThreads() > 0 }
 
 // mostFree allows no more workers than connections, which have two sources each. It needs p.mu.
-func (p *pool) mostFree() int { return max(1, min(spareThreads(), len(p.sources)/2, p.wanted)) }
+func (p *pool) mostFree() int { return max(1, min(spareThreads(), len(p.sources)/2)) }
 
 // hire needs p.mu.
 func (p *pool) hire() {
@@ -177,9 +166,8 @@ func (w *Worker) rejoin() {
 
 func (w *Worker) work() {
 	for idle := 0; ; {
-		began := time.Since(w.pool.made)
 		event, timed := w.pool.wait()
-		if s := w.pool.take(event, time.Since(w.pool.made)-began < noSleep); s != nil {
+		if s := w.pool.take(event); s != nil {
 			s.handle(w, event.Events)
 			s.handling.Done()
 			idle = 0
@@ -206,7 +194,7 @@ func (p *pool) wait() (event unix.EpollEvent, timed bool) {
 
 // take returns the source whose handler must be called, if any. If no worker is left waiting, it may start another.
 // Those that are away count unless they are many, since most are back within microseconds.
-func (p *pool) take(event unix.EpollEvent, atHand bool) *Source {
+func (p *pool) take(event unix.EpollEvent) *Source {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.waiting--
@@ -215,31 +203,11 @@ func (p *pool) take(event unix.EpollEvent, atHand bool) *Source {
 		return nil
 	}
 	p.moved = true
-	p.sample(atHand)
 	s.handling.Add(1)
 	if most := p.mostFree(); p.waiting == 0 && (p.workers < most || 2*p.free < most) {
 		p.hire()
 	}
 	return s
-}
-
-// sample fits the number of workers to the work. Waking a worker costs as much as two requests, so another is worth having
-// only when requests queue for longer than that. It needs p.mu.
-func (p *pool) sample(atHand bool) {
-	p.events++
-	if atHand {
-		p.atHand++
-	}
-	if p.events < sampleEvents {
-		return
-	}
-	switch {
-	case p.atHand > moreFrom:
-		p.wanted = max(leastWanted, p.mostFree()+1)
-	case p.atHand < fewerBelow:
-		p.wanted = max(leastWanted, p.mostFree()-1)
-	}
-	p.events, p.atHand = 0, 0
 }
 
 // goesOn reports whether the worker should wait again. If not, it has been counted out.

@@ -1,8 +1,6 @@
 package nbd
 
 import (
-	"os"
-	"runtime"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -11,13 +9,6 @@ import (
 const (
 	pipeSize   = 512 << 10 // within the 1 MiB that Linux allows a pipe without privilege
 	headerRoom = 32 << 10  // for over a thousand replies
-)
-
-// An experiment: the kernel takes the core of a thread of the idle class for free, and so wakes the client there.
-var (
-	beckon     = os.Getenv("TRIAL_IDLE_CLASS") != ""
-	idleClass  = unix.SchedAttr{Size: unix.SizeofSchedAttr, Policy: unix.SCHED_IDLE}
-	usualClass = unix.SchedAttr{Size: unix.SizeofSchedAttr, Runtime: 100_000}
 )
 
 // pipe passes pages to a socket by reference, so that only the client copies them.
@@ -65,15 +56,7 @@ func (p *pipe) dropHeaders() {
 func (p *pipe) send(socket int, pages []unix.Iovec) (sent int) {
 	in, out := uintptr(p.ends[1]), uintptr(p.ends[0])
 	held := count(unix.RawSyscall6(unix.SYS_VMSPLICE, in, uintptr(unsafe.Pointer(&pages[0])), uintptr(len(pages)), unix.SPLICE_F_NONBLOCK, 0, 0))
-	if beckon {
-		runtime.LockOSThread()
-		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_SETATTR, 0, uintptr(unsafe.Pointer(&idleClass)), 0)
-	}
 	sent = count(unix.RawSyscall6(unix.SYS_SPLICE, out, 0, uintptr(socket), 0, uintptr(held), unix.SPLICE_F_NONBLOCK))
-	if beckon {
-		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_SETATTR, 0, uintptr(unsafe.Pointer(&usualClass)), 0)
-		runtime.UnlockOSThread()
-	}
 	if sent < held {
 		p.close() // the cheapest way to empty it
 	}
