@@ -144,14 +144,14 @@ func (g *Guest) followPlan(e index.Entry) bool {
 		return false
 	}
 	if g.steer.guide == nil {
-		g.steer = steering{guide, make(windows, len(guide.order))}
+		g.steer = steering{guide: guide, windows: make(windows, len(guide.order))}
 	}
 	if g.read >= g.image.bulkDue.Load() {
 		g.image.releaseBulk(guide, g.read)
 	}
-	place, planned := guide.places[e.Ref.Name.Key()]
+	place, planned := g.steer.placeOf(e.Ref.Name)
 	if planned {
-		g.prepare(g.steer.follow(g.batch[:0], int(place)))
+		g.prepare(g.steer.follow(g.batch[:0], place, g.lastNew))
 	}
 	return planned
 }

@@ -29,6 +29,29 @@ func TestSteeringFollowsTheGuestInBatches(t *testing.T) {
 	})
 }
 
+func TestGuestsThatReadTogetherAreSteeredOnce(t *testing.T) {
+	scenario(t, func(f *fixture) {
+		f.plan(count(0, 200), count(0, 200))
+		image := f.start()
+		first, second, late := image.Guest(), image.Guest(), image.Guest()
+		decoded := 0
+		image.Decode = func(refs []piece.Ref, _ piece.Urgency) []piece.Ref { decoded += len(refs); return refs }
+		f.read(first, 0)
+		f.read(second, 0)
+		if decoded != firstWindow {
+			f.Errorf("two guests had %d pieces decoded, want %d", decoded, firstWindow)
+		}
+		f.take(piece.Soon)
+		f.read(second, 100)
+		f.want(piece.Soon, count(101, 101+firstWindow))
+		time.Sleep(steeredFor)
+		decoded = 0
+		if f.read(late, 0); decoded != firstWindow {
+			f.Errorf("a late guest had %d pieces decoded, want %d", decoded, firstWindow)
+		}
+	})
+}
+
 func TestWhatFollowsAGuestMayExpireButThePlanMayNot(t *testing.T) {
 	scenario(t, func(f *fixture) {
 		f.plan(count(0, 200), count(0, 10))
