@@ -18,9 +18,10 @@ import (
 )
 
 // The limit keeps every processor of the machine awake, so its cost grows with the machine, and its gain with the requests.
-// It is held from 500 requests a second for each processor, so a request pays for at most 2 ms of idling. See journal/round-trips.md.
+// A small machine is held from 500 requests a second, below which wake-ups take under a twentieth of the guests' time.
+// Each further processor needs as many again. See journal/round-trips.md.
 // The period is also the longest that processors stay awake for nothing.
-const requestsPerProcessor, period = 50, 100 * time.Millisecond
+const smallMachine, requestsPerProcessor, period = 8, 50, 100 * time.Millisecond
 
 // SleepInhibitor holds idle processors out of deep sleep while requests come fast. The kernel does the waiting, in its idle loop,
 // so no task loses time to it. Nothing runs while no requests come.
@@ -32,7 +33,7 @@ type SleepInhibitor struct {
 
 // New returns an inhibitor that does nothing until Run.
 func New(processors int) *SleepInhibitor {
-	return &SleepInhibitor{busyRequests: int64(processors) * requestsPerProcessor, enough: make(chan struct{}, 1)}
+	return &SleepInhibitor{busyRequests: int64(1+max(0, processors-smallMachine)) * requestsPerProcessor, enough: make(chan struct{}, 1)}
 }
 
 // Processors counts those that the limit affects, which include any that this process may not use.

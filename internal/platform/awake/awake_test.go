@@ -48,7 +48,7 @@ func (m *machine) after(perSecond int, while time.Duration) bool {
 func TestProcessorsAreHeldOnlyWhileRequestsComeFastAndTheNodeIsNotStarved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
-		m := &machine{SleepInhibitor: New(1)}
+		m := &machine{SleepInhibitor: New(smallMachine)}
 		go m.run(ctx)
 		for _, step := range []struct {
 			what      string
