@@ -22,6 +22,9 @@ type Opener struct {
 
 // Open checks that a page fits its Branch, and returns its level and its rows. They last until the next call.
 func (o *Opener) Open(stored []byte, at Branch) (level int, below []Branch, _ error) {
+	if o.below == nil { // so that neither grows leaf by leaf
+		o.below, o.scratch.rows = make([]Branch, 0, MaxLeafRows), make([]row, 0, MaxLeafRows*5/4)
+	}
 	p, err := o.scratch.open(stored, &row{length: at.Length, ref: at.Ref}, at.Level)
 	if err != nil {
 		return 0, nil, err

@@ -9,8 +9,11 @@ import (
 // A shape says how many rows a page gets.
 type shape struct{ minLeaf, maxLeaf, inner int }
 
+// MaxLeafRows is the most entries that a Builder puts in one leaf.
+const MaxLeafRows = 1024
+
 // Leaves average 500 rows (19 KB), and one root page spans about 60 GB of data.
-var standardShape = shape{minLeaf: 256, maxLeaf: 1024, inner: 2048}
+var standardShape = shape{minLeaf: 256, maxLeaf: MaxLeafRows, inner: 2048}
 
 // Builder makes an index from entries in offset order, holding one open page for each level.
 type Builder struct {

@@ -23,9 +23,13 @@ type outline struct {
 type pageReader struct {
 	opener index.Opener
 	buf    []byte
+	refs   []piece.Ref // for readLeaves
 }
 
-var pageReaders = sync.Pool{New: func() any { return new(pageReader) }}
+var pageReaders = sync.Pool{New: func() any {
+	const rowBytes = 48 // at the most
+	return &pageReader{buf: make([]byte, 0, index.MaxLeafRows*rowBytes), refs: make([]piece.Ref, 0, index.MaxLeafRows+1)}
+}}
 
 // open returns a page's rows, which last until the next call. An error means that the page is sound, but does not fit its place.
 func (r *pageReader) open(s *Store, page *index.Branch) (below []index.Branch, readable bool, err error) {
@@ -78,7 +82,7 @@ func lookers() int { return max(4, runtime.GOMAXPROCS(0)/2) }
 func (s *Store) readLeaves(ctx context.Context, leaves []index.Branch, show func(leaf piece.Ref, refs []piece.Ref) error) error {
 	reader := pageReaders.Get().(*pageReader)
 	defer pageReaders.Put(reader)
-	var refs []piece.Ref
+	refs := reader.refs
 	for _, leaf := range leaves {
 		below, readable, err := reader.open(s, &leaf)
 		if err != nil {
