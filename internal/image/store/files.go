@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"swarmboot/internal/platform/vfs"
@@ -27,6 +28,12 @@ type pack struct {
 
 // openFor is how long a pack stays open, so that descriptors follow the load and not the store's size.
 const openFor = 10 * time.Second
+
+func openFileLimit() int {
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // it fails only for an unknown resource
+	return int(max(leastOpenFiles, min(maxOpenFiles, limit.Cur/16)))
+}
 
 // openFiles keeps the most recently opened packs open.
 type openFiles struct {

@@ -46,8 +46,9 @@ var (
 const (
 	// fullPack keeps a 30 GB image to a few hundred files, and is what gc needs free to rewrite one.
 	fullPack = 128 << 20
-	// maxOpenFiles covers 32 GiB of full packs, so a storm on one image does not push its own out.
-	maxOpenFiles = 256
+	// An image of 80 GB fills 256 packs at first, and after a hundred releases has its pieces in over a thousand. A storm on it must not
+	// push its own packs out. Each open pack takes two descriptors, and all together no more than an eighth of the process's.
+	leastOpenFiles, maxOpenFiles = 256, 2048
 	// maxChases bounds the looks for a piece that has moved, since another process may go on changing the store.
 	maxChases = 8
 )
@@ -103,7 +104,7 @@ func OpenKept(disk vfs.FS, dir string) (*Store, error) {
 }
 
 func openWith(disk vfs.FS, dir string, limits limits, keeps bool) (*Store, error) {
-	s := &Store{fs: disk, dir: dir, packBytes: fullPack, limits: limits, keeps: keeps, files: openFiles{limit: maxOpenFiles}}
+	s := &Store{fs: disk, dir: dir, packBytes: fullPack, limits: limits, keeps: keeps, files: openFiles{limit: openFileLimit()}}
 	if disk == vfs.OS { // no other file system is shared between processes
 		s.fs = inheriting{disk}
 		s.content.path, s.naming.path, s.staging.path = s.path(packsDir), s.path(imagesDir), s.path(incomingDir)
