@@ -17,8 +17,12 @@ import (
 // patch changes one of the product's files, for one build only. Old must occur exactly once.
 type patch struct{ file, old, new string }
 
-// journaling is all that sets the checked binary apart from the released one.
-var journaling = map[string]string{"cmd/swarmboot/powercut.go": "testdata/powercut.go.txt"}
+// checkedFiles are all that sets the checked binary apart from the released one. It journals its writes, and in half of its runs
+// it treats a store of the check's size as a large one.
+var checkedFiles = map[string]string{
+	"cmd/swarmboot/powercut.go":           "testdata/powercut.go.txt",
+	"internal/image/store/large_store.go": "testdata/store.go.txt",
+}
 
 // The planted binary has these additions and patches. Each does nothing unless the environment asks for it.
 var (
@@ -117,7 +121,7 @@ func buildOnce(t *testing.T) (checked, planted string) {
 	binaries.Lock()
 	defer binaries.Unlock()
 	if binaries.planted == "" {
-		binaries.checked = build(t, journaling, nil)
+		binaries.checked = build(t, checkedFiles, nil)
 		binaries.planted = build(t, plantFiles, plantPatches)
 	}
 	return binaries.checked, binaries.planted

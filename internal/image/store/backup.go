@@ -63,7 +63,9 @@ func (b *Backup) Take(ctx context.Context, copyCatalog func() error) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(b.to.Remove(tombstones...), b.to.fs.SyncDir(b.to.path(packsDir)))
+	err = errors.Join(b.to.Remove(tombstones...), b.to.fs.SyncDir(b.to.path(packsDir)))
+	b.addRuns(ctx)
+	return err
 }
 
 func (b *Backup) lastRound(ctx context.Context, copyCatalog func() error) (tombstones []string, err error) {
@@ -104,23 +106,45 @@ func (b *Backup) matchPacks(ctx context.Context) error {
 	})
 }
 
-// addPack goes by the name, which is random and never used again.
+// addRuns gives the copy the saved piece table, without which its check would need memory for every piece. It leaves out the stamps,
+// so whoever opens the copy compares each pack's own table with the runs. What it fails to add is read from the packs.
+func (b *Backup) addRuns(ctx context.Context) {
+	names, _ := b.from.listOwn(tableDir, ownRun())
+	if len(names) == 0 || b.to.fs.MkdirAll(b.to.path(tableDir), 0o777) != nil {
+		return
+	}
+	_ = inParallel(ctx, names, func(name string) error {
+		if _, err := b.addFile(tableDir, name); err != nil {
+			_ = os.Remove(b.to.path(tableDir, name))
+		}
+		return nil
+	})
+}
+
 func (b *Backup) addPack(name string) error {
-	original, err := os.Stat(b.from.path(packsDir, name))
-	for _, folder := range b.reuse {
-		path := filepath.Join(folder, packsDir, name)
+	linked, err := b.addFile(packsDir, name)
+	if linked != nil {
+		b.linked.Store(name, linked.Size())
+	}
+	return err
+}
+
+// addFile goes by the name, which is random and never used again. It returns the file that it has linked, if any.
+func (b *Backup) addFile(folder, name string) (linked fs.FileInfo, _ error) {
+	original, err := os.Stat(b.from.path(folder, name))
+	for _, reused := range b.reuse {
+		path := filepath.Join(reused, folder, name)
 		earlier, absent := os.Stat(path)
-		if folder == "" || err != nil || absent != nil || earlier.Size() != original.Size() {
+		if reused == "" || err != nil || absent != nil || earlier.Size() != original.Size() {
 			continue
 		}
-		refused := os.Link(path, b.to.path(packsDir, name)) // as on another file system
+		refused := os.Link(path, b.to.path(folder, name)) // as on another file system
 		if refused == nil {
-			b.linked.Store(name, earlier.Size())
 			b.Reused.Add(earlier.Size())
-			return syncFile(path) // an attempt that was killed may not have
+			return earlier, syncFile(path) // an attempt that was killed may not have
 		}
 	}
-	return b.copyFile(packsDir, name)
+	return nil, b.copyFile(folder, name)
 }
 
 func syncFile(path string) error {

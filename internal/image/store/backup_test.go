@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"swarmboot/internal/platform/vfs"
 	"swarmboot/test/must"
 )
 
@@ -26,4 +27,19 @@ func TestABackupListsThePacksLastAndKeepsCollectionsAway(t *testing.T) {
 	if packs := must.Get(b.to.list(packsDir)); !slices.Equal(packs, []string{"early.pack", "late.pack"}) {
 		t.Errorf("the copy has %v", packs)
 	}
+}
+
+func TestABackupSharesTheSavedRunsAndTrustsNoStamp(t *testing.T) {
+	dir, earlier, later := t.TempDir(), filepath.Join(t.TempDir(), "1"), filepath.Join(t.TempDir(), "2")
+	s, m := must.Get(openWith(vfs.OS, dir, tinyLimits, true)), newLeafyImage("a", numbers(0, 24, 1)...)
+	defer s.Close()
+	must.Pass(t, m.publish(s), settle(s), NewBackup(dir, earlier).Take(t.Context(), func() error { return nil }))
+	b := NewBackup(dir, later, earlier)
+	must.Pass(t, b.Take(t.Context(), func() error { return nil }))
+	restored := open(t, vfs.OS, later)
+	runs := restored.recent().runs
+	if files := mustList(t, restored, tableDir); len(runs) != 1 || runs[0].saved == nil || len(files) != 1 || b.Copied.Load() >= blockBytes {
+		t.Errorf("it has %d runs and the files %v, and %d bytes were copied", len(runs), files, b.Copied.Load())
+	}
+	m.mustBeWhole(t, restored)
 }
