@@ -71,6 +71,7 @@ type collection struct {
 
 	shares  map[uint32]*share // by pack
 	doomed  []*share
+	guarded int // of those, how many a guard has been posted for
 	guard   *guard
 	written []string      // the packs with its copies
 	paused  time.Duration // the publishes, last time

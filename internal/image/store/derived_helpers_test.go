@@ -19,7 +19,7 @@ import (
 )
 
 // tinyLimits make a store of a few dozen pieces save runs and sections, and read them from the disk.
-var tinyLimits = limits{saveRows: 6, spillRows: 40, residentRows: 8, leastLeaves: 1, leaves: 2}
+var tinyLimits = limits{saveRows: 6, spillRows: 40, residentRows: 8, guardedRows: 10, leastLeaves: 1, leaves: 2}
 
 func tryKept(disk vfs.FS) (*Store, error) {
 	s, err := openWith(disk, "store", tinyLimits, true)

@@ -22,10 +22,11 @@ type guard struct {
 	hits int        // how often a piece that was to go has turned out to be needed
 }
 
-// postGuard makes the guard, and has it take its first round.
+// postGuard makes a guard for the next of the doomed packs, as many as its memory allows, and has it take its first round.
 func (c *collection) postGuard(ctx context.Context) error {
 	var going entries
-	for _, p := range c.doomed {
+	for ; c.guarded < len(c.doomed) && len(going) < c.limits.guardedRows; c.guarded++ {
+		p := c.doomed[c.guarded]
 		if p.number == 0 {
 			continue
 		}

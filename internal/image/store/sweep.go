@@ -31,9 +31,16 @@ func (c *collection) sweep(ctx context.Context) error {
 	defer c.squeezed.Store(false)
 	defer c.moves.Clear()
 	c.pruneSections(c.wholeSections)
-	for doomed := slices.Clone(c.doomed); ; {
-		if doomed = slices.DeleteFunc(doomed, func(p *share) bool { return p.spared || p.deleted }); len(doomed) == 0 {
-			break
+	for done := 0; done < len(c.doomed); {
+		if done == c.guarded {
+			if err := c.postGuard(ctx); err != nil {
+				return err
+			}
+		}
+		doomed := slices.DeleteFunc(slices.Clone(c.doomed[done:c.guarded]), func(p *share) bool { return p.spared || p.deleted })
+		if len(doomed) == 0 {
+			done = c.guarded
+			continue
 		}
 		batch, err := c.nextBatch(doomed)
 		if err == nil {
@@ -77,7 +84,7 @@ func (c *collection) nextBatch(doomed []*share) ([]*share, error) {
 		}
 		bytes += more
 	}
-	return slices.Clone(doomed[:count]), err
+	return doomed[:count], err
 }
 
 // replace durably copies some packs' live pieces, and then deletes the packs that the guard lets go.

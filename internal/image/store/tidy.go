@@ -21,11 +21,12 @@ type limits struct {
 	saveRows     int // are worth a file; fewer are read from their packs at a start, in 30 ms
 	spillRows    int // are sorted at once, when many packs are read
 	residentRows int // of saved runs are also kept in memory, at 64 bytes each
+	guardedRows  int // go under one guard, which takes 64 bytes for each, and reads every index that stays
 	leastLeaves  int // in an image make its sections worth remembering
 	leaves       int // a section has at least these, and twice as many on average
 }
 
-var standardLimits = limits{saveRows: 1 << 17, spillRows: 1 << 19, residentRows: 1_500_000, leastLeaves: 4, leaves: 16}
+var standardLimits = limits{saveRows: 1 << 17, spillRows: 1 << 19, residentRows: 1_500_000, guardedRows: 2 << 20, leastLeaves: 4, leaves: 16}
 
 const (
 	stampsFile = "stamps1"
