@@ -1,5 +1,3 @@
-// Package store keeps an origin's images: immutable packs of pieces, and one small record
-// for each name. No file is ever changed in place, and several processes may share a store.
 package store
 
 import (
