@@ -427,3 +427,18 @@ func TestACollectionStopsIfAPackThatItCountsOnGoes(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestALeaseOutlivesTheRunsThatItBeganWith(t *testing.T) {
+	s, old := must.Get(openWith(vfs.OS, t.TempDir(), tinyLimits, true)), newLeafyImage("old", numbers(0, 24, 1)...)
+	defer s.Close()
+	must.Pass(t, old.publish(s), settle(s))
+	lease, first := must.Get(s.NewLease(t.Context())), s.recent().runs[0]
+	defer lease.Close()
+	must.Pass(t, newLeafyImage("next", numbers(100, 124, 1)...).publish(s), settle(s))
+	if _, err := first.saved.file.Size(); !errors.Is(err, fs.ErrClosed) {
+		t.Errorf("a merged run's file gives %v", err)
+	}
+	if held := reliances["find"](t, lease, old); len(held) != len(old.pieces) {
+		t.Errorf("the lease finds %d of %d pieces", len(held), len(old.pieces))
+	}
+}

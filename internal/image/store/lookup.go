@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"slices"
 	"sync"
 
@@ -62,10 +63,10 @@ func (t *table) search(q query, count int, keyAt func(int) key, show func(i int,
 	return nil
 }
 
-// withSoundRuns repeats a reading that meets damage, on the runs of a newer table. Those have all of t's packs that still exist.
+// withSoundRuns repeats a reading that meets a damaged or a closed run, on the newest table's. Those have all of t's packs that still exist.
 func (t *table) withSoundRuns(read func([]*run) error) error {
 	err := read(t.runs)
-	for tries := 0; errors.Is(err, errRunDamaged) && tries < maxChases; tries++ {
+	for tries := 0; (errors.Is(err, errRunDamaged) || errors.Is(err, fs.ErrClosed)) && tries < maxChases; tries++ {
 		newer := t.store.table.Load()
 		if newer.hasDamagedRun() {
 			if newer, err = t.store.refresh(); err != nil {

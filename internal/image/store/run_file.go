@@ -36,7 +36,7 @@ const (
 
 var errRunDamaged = errors.New("the piece table is damaged")
 
-// A runFile stays open until nothing refers to it, since a table may outlive the file's name.
+// A runFile stays open, since the origin may delete it while another process has it in its table.
 type runFile struct {
 	name   string
 	file   vfs.File

@@ -64,6 +64,7 @@ func (s *Store) Tidy(ctx context.Context) error {
 		}
 	}
 	if t := s.table.Load(); !slices.Equal(t.runs, s.tidying.runs) || s.confirmations.Load() != s.tidying.stamped {
+		closeRuns(s.tidying.runs, t)
 		s.clearRuns()
 		s.writeStamps(t)
 		s.chooseResident(ctx, t)
@@ -139,7 +140,17 @@ func (s *Store) mergeRuns(ctx context.Context) (merged bool, _ error) {
 		t.runs = append([]*run{r}, others...)
 		s.table.Store(t)
 	}
+	closeRuns(append(due, r), t)
 	return true, nil
+}
+
+// closeRuns closes the files of those runs that the newest table lacks, so that their room comes back. An older table then asks the newest's.
+func closeRuns(runs []*run, newest *table) {
+	for _, r := range runs {
+		if r.saved != nil && !slices.Contains(newest.runs, r) {
+			r.saved.file.Close() // read only
+		}
+	}
 }
 
 // load brings a saved run into memory.
