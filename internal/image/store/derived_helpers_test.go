@@ -42,10 +42,12 @@ const leafPieces = 3
 // newLeafyImage has the numbered pieces, and a leaf for every three of them.
 func newLeafyImage(name string, numbers ...int) testImage {
 	m := testImage{Record: Record{Name: name, Published: time.Now().UTC()}}
-	emit := func(_ piece.Name, stored []byte) error { m.pieces = append(m.pieces, stored); return nil }
+	newBuilder := func() *index.Builder {
+		return index.NewBuilder(func(_ piece.Name, stored []byte) error { m.pieces = append(m.pieces, stored); return nil })
+	}
 	var leaves []index.Part
 	for some := range slices.Chunk(numbers, leafPieces) {
-		leaf, length := index.NewBuilder(emit), int64(0)
+		leaf, length := newBuilder(), int64(0)
 		for _, n := range some {
 			stored := piece.Raw.Encode(nil, bytes.Repeat(fmt.Appendf(nil, "%010d", n), 10))
 			m.pieces = append(m.pieces, stored)
@@ -55,7 +57,7 @@ func newLeafyImage(name string, numbers ...int) testImage {
 		ref := piece.Ref{Name: must.Get(leaf.Finish(length)), Size: uint32(len(m.pieces[len(m.pieces)-1]))}
 		leaves, m.Size = append(leaves, index.Part{Range: index.Range{Offset: m.Size, Length: length}, Ref: ref, Leaf: true}), m.Size+length
 	}
-	root := index.NewBuilder(emit)
+	root := newBuilder()
 	root.Reuse(leaves)
 	m.Digest = must.Get(root.Finish(m.Size))
 	return m
@@ -119,13 +121,13 @@ func bare(t testing.TB, disk *crashfs.FS) *Store {
 	return open(t, disk, "store")
 }
 
-// countReads returns how often a disk's files in a folder are read during some work.
-func countReads(disk *crashfs.FS, kind crashfs.Kind, folder string, work func()) (count int) {
+// countReads returns how often the packs, or their folder, are read in one way during some work.
+func countReads(disk *crashfs.FS, kind crashfs.Kind, work func()) (count int) {
 	var mu sync.Mutex
 	disk.SetHook(func(op crashfs.Op) error {
 		mu.Lock()
 		defer mu.Unlock()
-		if op.Kind == kind && strings.Contains(op.Path, "/"+folder) {
+		if op.Kind == kind && strings.Contains(op.Path, "/"+packsDir) {
 			count++
 		}
 		return nil

@@ -294,7 +294,7 @@ func TestWorkFollowsWhatHasChanged(t *testing.T) {
 	s, first := openKept(t, disk), newLeafyImage("first", all...)
 	s.limits.saveRows = 1 // or the last pack's table is read at a start
 	must.Pass(t, first.publish(s), settle(s))
-	if reads := countReads(disk, crashfs.Read, packsDir, func() { s = openKept(t, disk); must.Pass(t, settle(s)) }); reads != 1 {
+	if reads := countReads(disk, crashfs.Read, func() { s = openKept(t, disk); must.Pass(t, settle(s)) }); reads != 1 {
 		t.Errorf("a restart read the packs %d times, and not only for the root page", reads)
 	}
 
@@ -302,7 +302,7 @@ func TestWorkFollowsWhatHasChanged(t *testing.T) {
 	second := newLeafyImage("second", all...)
 	must.Pass(t, second.upload(s))
 	const twoSections = 2 * 8 * 2
-	if reads := countReads(disk, crashfs.Read, packsDir, func() { must.Pass(t, s.Bind(second.Record)) }); reads > 1+twoSections {
+	if reads := countReads(disk, crashfs.Read, func() { must.Pass(t, s.Bind(second.Record)) }); reads > 1+twoSections {
 		t.Errorf("a change to one leaf of 200 read %d pages", reads)
 	}
 
@@ -311,7 +311,7 @@ func TestWorkFollowsWhatHasChanged(t *testing.T) {
 		t.Fatal("gc moved nothing")
 	}
 	s = openKept(t, disk)
-	if reads := countReads(disk, crashfs.Read, packsDir, func() { must.Pass(t, settle(s)) }); reads != 1 {
+	if reads := countReads(disk, crashfs.Read, func() { must.Pass(t, settle(s)) }); reads != 1 {
 		t.Errorf("after gc had moved some pieces, the image was counted with %d reads", reads)
 	}
 }
@@ -342,7 +342,7 @@ func TestALargeFolderIsListedOnlyWhenItMayHaveChanged(t *testing.T) {
 			}
 		}
 		idle(5)
-		if listings := countReads(disk, crashfs.ReadDir, packsDir, func() { idle(30) }); listings > 0 {
+		if listings := countReads(disk, crashfs.ReadDir, func() { idle(30) }); listings > 0 {
 			t.Errorf("it was listed %d times", listings)
 		}
 		for n := 1; n <= 2; n++ { // the second leaves the folder's time as it is
@@ -369,7 +369,7 @@ func TestAKeptStoreTakesInItsOwnPacksWithoutListingALargeFolder(t *testing.T) {
 			must.Get(s.refresh())
 		}
 		own, foreign := newImage("own", 1, 2, 1), newImage("foreign", 2, 3, 1)
-		if listings := countReads(disk, crashfs.ReadDir, packsDir, func() { must.Pass(t, own.publish(s)) }); listings > 0 {
+		if listings := countReads(disk, crashfs.ReadDir, func() { must.Pass(t, own.publish(s)) }); listings > 0 {
 			t.Errorf("it was listed %d times", listings)
 		}
 		own.mustBeWhole(t, s)

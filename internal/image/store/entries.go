@@ -101,12 +101,6 @@ func (es entries) search(k key) int {
 	return es.settle(&k, at)
 }
 
-// index returns the place of a key's first entry, if it has any.
-func (es entries) index(k key) (i int, present bool) {
-	i = es.search(k)
-	return i, i < len(es) && es[i].key == k
-}
-
 // from returns the entries with a key, which start at first.
 func (es entries) from(first int, k key) entries {
 	end := first

@@ -69,7 +69,8 @@ func (t *table) withSoundRuns(read func([]*run) error) error {
 	for tries := 0; (errors.Is(err, errRunDamaged) || errors.Is(err, fs.ErrClosed)) && tries < maxChases; tries++ {
 		newer := t.store.table.Load()
 		if newer.hasDamagedRun() {
-			if newer, err = t.store.refresh(); err != nil {
+			newer, err = t.store.refresh()
+			if err != nil {
 				return err
 			}
 		}
@@ -111,9 +112,12 @@ func (t *table) searchRuns(q query, runs []*run, found []entries, keyAt func(int
 			}
 		}
 		for _, r := range files {
-			if found[i], err = r.appendSaved(found[i], q.part, k, buf, !q.noWait); err != nil {
+			found[i], err = r.appendSaved(found[i], q.part, k, buf, !q.noWait)
+			if err != nil {
 				return err
-			} else if found[i] = slices.DeleteFunc(found[i], useless); q.any && len(found[i]) > 0 {
+			}
+			found[i] = slices.DeleteFunc(found[i], useless)
+			if q.any && len(found[i]) > 0 {
 				recall.put(found[i].newestFirst()[0])
 				break
 			}
@@ -131,7 +135,8 @@ func (t *table) find(k key) (copies entries, err error) {
 // tryFind returns a copy of a piece that is not known to be damaged, if that needs no wait for the disk.
 func (t *table) tryFind(k key) (e entry, found bool) {
 	_ = t.search(query{part: byName, any: true, noWait: true}, 1, func(int) key { return k }, func(_ int, copies entries) { // Read meets any failure
-		if found = len(copies) > 0; found {
+		found = len(copies) > 0
+		if found {
 			e = copies[0]
 		}
 	})

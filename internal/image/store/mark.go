@@ -136,9 +136,13 @@ func (c *collection) mark(ctx context.Context) (err error) {
 	relied, err := c.reliances(map[*Lease]int{})
 	if err != nil {
 		return err
-	} else if c.first, err = c.readClaims(c.RereadRecords); err != nil {
+	}
+	c.first, err = c.readClaims(c.RereadRecords)
+	if err != nil {
 		return err
-	} else if c.table, err = c.relist(); err != nil {
+	}
+	c.table, err = c.relist()
+	if err != nil {
 		return err
 	} else if err := c.checkPacks(c.table); err != nil {
 		return err
@@ -180,7 +184,8 @@ func (c *collection) markNeeded(ctx context.Context, n neededImage) error {
 	}
 	c.whole = false
 	if n.bound && c.plan.Strict {
-		if lacking, err = c.confirmLacking(ctx, distinct(lacking)); err == nil && len(lacking) > 0 {
+		lacking, err = c.confirmLacking(ctx, distinct(lacking))
+		if err == nil && len(lacking) > 0 {
 			return fmt.Errorf("%d pieces are missing or %w", len(lacking), ErrDamaged)
 		}
 	}

@@ -38,7 +38,7 @@ func (r *pageReader) open(s *Store, page *index.Branch) (below []index.Branch, r
 		r.buf, err = s.Read(page.Ref.Name) // which looks for new packs
 	}
 	if err != nil {
-		return nil, false, nil
+		return nil, false, nil //nolint:nilerr // The caller lists the page.
 	}
 	page.Ref.Size = uint32(len(r.buf)) // no page states the root's size
 	page.Level, below, err = r.opener.Open(r.buf, *page)
@@ -124,7 +124,8 @@ func (v *survey) add(ctx context.Context, digest piece.Name, size int64) (faults
 	if err != nil {
 		return nil, nil, err
 	}
-	if faults, unreadable, err = v.addLeaves(ctx, slices.Concat(o.leaves...)); err != nil {
+	faults, unreadable, err = v.addLeaves(ctx, slices.Concat(o.leaves...))
+	if err != nil {
 		return nil, nil, err
 	}
 	above, err := v.sift(o.upper)

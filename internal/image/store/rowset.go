@@ -40,7 +40,10 @@ func (s rowSet) without(other rowSet) rowSet {
 	for pack, rows := range s {
 		if other[pack] == nil {
 			left[pack] = rows.Clone()
-		} else if rows = roaring.AndNot(rows, other[pack]); !rows.IsEmpty() {
+			continue
+		}
+		rows = roaring.AndNot(rows, other[pack])
+		if !rows.IsEmpty() {
 			left[pack] = rows
 		}
 	}

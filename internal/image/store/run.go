@@ -118,7 +118,8 @@ func merge(ctx context.Context, runs []*run, part int, show func(*entry) error) 
 		for i := range cursors {
 			c := &cursors[i]
 			if len(c.ready) == 0 && c.more != nil {
-				if c.ready, err = c.more(); err != nil {
+				c.ready, err = c.more()
+				if err != nil {
 					return err
 				} else if err := ctx.Err(); err != nil {
 					return err

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"slices"
 	"sort"
@@ -90,11 +91,13 @@ func (r *run) writePart(ctx context.Context, w io.Writer, runs []*run, part int)
 			f.fences[part] = append(f.fences[part], e.key.prefix())
 			clear(block)
 		}
-		data := append(block[count%blockEntries*entryBytes:][:0], e.key[:]...)
+		data := entryAt(block, count%blockEntries)[:0]
+		data = append(data, e.key[:]...)
 		for _, field := range [...]uint32{places[e.pack] - 1, e.offset, e.size, e.row} {
 			data = binary.BigEndian.AppendUint32(data, field)
 		}
-		if count++; count%blockEntries != 0 && count != r.rows {
+		count++
+		if count%blockEntries != 0 && count != r.rows {
 			return nil
 		}
 		binary.BigEndian.PutUint64(block[blockSumAt:], xxh3.HashSeed(block[:blockSumAt], f.seed(part*blocksFor(r.rows)+blocksFor(count)-1)))
@@ -112,7 +115,7 @@ func (f *runFile) directory(packs []*pack) []byte {
 	data := binary.BigEndian.AppendUint32(nil, uint32(len(packs)))
 	for _, p := range packs {
 		data = append(append(data, byte(len(p.name))), p.name...)
-		data = p.layout.appendTo(data)
+		data = p.appendTo(data)
 	}
 	for _, fence := range slices.Concat(f.fences[:]...) {
 		data = binary.BigEndian.AppendUint32(data, fence)
@@ -152,7 +155,8 @@ func (s *Store) openRuns(listings map[string]*listing) (runs []*run) {
 				continue
 			}
 			r, packs, err := s.openRun(name)
-			if raced = raced || errors.Is(err, os.ErrNotExist); err == nil {
+			raced = raced || errors.Is(err, os.ErrNotExist)
+			if err == nil {
 				runs, listed[r] = append(runs, r), packs
 			}
 		}
@@ -162,9 +166,7 @@ func (s *Store) openRuns(listings map[string]*listing) (runs []*run) {
 	}
 	slices.SortStableFunc(runs, func(a, b *run) int { return cmp.Compare(b.rows, a.rows) })
 	for _, r := range slices.Backward(runs) {
-		for name, at := range listed[r] {
-			listings[name] = at
-		}
+		maps.Copy(listings, listed[r])
 	}
 	return runs
 }
@@ -186,7 +188,8 @@ func (r *run) readDirectory() (map[string]*listing, error) {
 	const longest = 1 << 30 // bounds the memory that a damaged length can ask for
 	f, footer := r.saved, make([]byte, runFooterBytes)
 	size, err := f.file.Size()
-	if size -= int64(runFooterBytes); err != nil || size < 0 {
+	size -= int64(runFooterBytes)
+	if err != nil || size < 0 {
 		return nil, errRunDamaged
 	}
 	_, err = f.file.ReadAt(footer, size)

@@ -63,7 +63,10 @@ func (s *Store) loadSection(t *table, k key) rowSet {
 		data = rest[12+length:]
 		if p := t.named[name]; p != nil && p.sum == sum {
 			rows.addAll(rowSet{p.number: bitmap})
-		} else if anyMoved = true; !s.followMoves(movedPack{name, sum}, bitmap, rows) {
+			continue
+		}
+		anyMoved = true
+		if !s.followMoves(movedPack{name, sum}, bitmap, rows) {
 			return nil
 		}
 	}

@@ -97,7 +97,8 @@ func (c *collection) replace(ctx context.Context, packs []*share) error {
 	w.usesReserve = true
 	copied, written := map[*share]entries{}, []string(nil)
 	for _, p := range packs {
-		if copied[p], err = c.copyLive(ctx, w, p); err != nil {
+		copied[p], err = c.copyLive(ctx, w, p)
+		if err != nil {
 			return err
 		}
 	}
@@ -114,7 +115,8 @@ func (c *collection) replace(ctx context.Context, packs []*share) error {
 		}
 	}
 	for len(packs) > 0 {
-		if packs, err = c.deleteSome(ctx, packs); err != nil {
+		packs, err = c.deleteSome(ctx, packs)
+		if err != nil {
 			return err
 		}
 	}
@@ -199,7 +201,8 @@ func (c *collection) copyLive(ctx context.Context, w *Writer, p *share) (copied 
 			continue
 		}
 		c.suspect(e.location)
-		if lost = append(lost, e); p.vital.has(e.row) {
+		lost = append(lost, e)
+		if p.vital.has(e.row) {
 			return nil, fmt.Errorf("gc has stopped, because a piece in use is %w in %s: repair it with `swarmboot verify`", ErrDamaged, p.path)
 		}
 	}

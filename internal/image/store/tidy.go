@@ -43,7 +43,10 @@ type tidying struct {
 	runs    []*run // of the table that the folder was last brought in line with
 	stamped uint64 // Store.confirmations at that time
 	stamps  uint64 // a hash of the last that were written
-	losses  uint64 // when merges were last looked for
+
+	// Of the last table in which no merge was due.
+	version uint64
+	merged  []*run
 }
 
 // Tidy saves and merges the runs of a kept store's piece table, and chooses those that stay in memory. It is to be called every second or so.
@@ -56,7 +59,8 @@ func (s *Store) Tidy(ctx context.Context) error {
 	}
 	var err error
 	for more := time.Since(s.tidying.failed) > tidyPause; more && err == nil; {
-		if more, err = s.mergeRuns(ctx); errors.Is(err, errRunDamaged) && s.table.Load().hasDamagedRun() {
+		more, err = s.mergeRuns(ctx)
+		if errors.Is(err, errRunDamaged) && s.table.Load().hasDamagedRun() {
 			_, err = s.refresh()
 		}
 		if err != nil {
@@ -82,7 +86,8 @@ func (t *table) dueRuns() []*run {
 	var due, saved []*run
 	live, unsavedRows := map[*run]int{}, 0
 	for _, r := range t.runs {
-		if live[r] = r.liveRows(t); r.saved != nil {
+		live[r] = r.liveRows(t)
+		if r.saved != nil {
 			saved = append(saved, r)
 		} else {
 			due, unsavedRows = append(due, r), unsavedRows+live[r]
@@ -106,10 +111,9 @@ func (t *table) dueRuns() []*run {
 func (s *Store) mergeRuns(ctx context.Context) (merged bool, _ error) {
 	if s.table.Load().hasDamagedRun() {
 		return true, errRunDamaged
-	} else if slices.Equal(s.table.Load().runs, s.tidying.runs) && s.losses.Load() == s.tidying.losses && s.tidying.failed.IsZero() {
+	} else if s.table.Load().version == s.tidying.version && slices.Equal(s.table.Load().runs, s.tidying.merged) {
 		return false, nil
 	}
-	s.tidying.failed, s.tidying.losses = time.Time{}, s.losses.Load()
 	s.refreshing.Lock()
 	t := s.table.Load()
 	due := t.dueRuns()
@@ -118,6 +122,7 @@ func (s *Store) mergeRuns(ctx context.Context) (merged bool, _ error) {
 	}
 	s.refreshing.Unlock()
 	if len(due) == 0 {
+		s.tidying.version, s.tidying.merged = t.version, t.runs
 		return false, nil
 	}
 	r, err := s.saveRun(ctx, due, packsOf(due, t))
@@ -149,6 +154,7 @@ func closeRuns(runs []*run, newest *table) {
 	for _, r := range runs {
 		if r.saved != nil && !slices.Contains(newest.runs, r) {
 			r.saved.file.Close() // read only
+			r.memory.Store(nil)
 		}
 	}
 }
@@ -176,7 +182,9 @@ func (s *Store) chooseResident(ctx context.Context, t *table) {
 	for _, r := range slices.SortedFunc(slices.Values(t.runs), func(a, b *run) int { return cmp.Compare(a.rows, b.rows) }) {
 		if r.saved == nil {
 			continue
-		} else if rows += r.rows; rows > s.limits.residentRows {
+		}
+		rows += r.rows
+		if rows > s.limits.residentRows {
 			r.memory.Store(nil)
 		} else if r.memory.Load() == nil {
 			_ = r.load(ctx) // a damaged run is replaced next time

@@ -19,7 +19,8 @@ func (s *Store) TryRead(name piece.Name, buf []byte) ([]byte, bool) {
 	}
 	t := s.table.Load()
 	if e, found := t.tryFind(keyOf(name)); found {
-		if buf = slices.Grow(buf[:0], int(e.size))[:e.size]; t.packs[e.pack].tryRead(buf, int64(e.offset)) {
+		buf = slices.Grow(buf[:0], int(e.size))[:e.size]
+		if t.packs[e.pack].tryRead(buf, int64(e.offset)) {
 			return buf, true
 		}
 	}

@@ -74,7 +74,8 @@ func (s *Store) visitUses(ctx context.Context, t *table, digest piece.Name, size
 	var looking errgroup.Group
 	looking.SetLimit(lookers())
 	for i, c := range sections {
-		if found[i].rows = s.sections.get(c.key); !found[i].rows.soundIn(t, bad) {
+		found[i].rows = s.sections.get(c.key)
+		if !found[i].rows.soundIn(t, bad) {
 			looking.Go(func() (err error) {
 				defer s.sections.takeTurn(c.key)()
 				found[i], err = s.sectionUse(ctx, t, c, bad)
@@ -87,7 +88,8 @@ func (s *Store) visitUses(ctx context.Context, t *table, digest piece.Name, size
 	}
 	for i, u := range found {
 		visit(u.rows)
-		if upper.lacking = append(upper.lacking, u.lacking...); whole != nil && len(u.lacking) == 0 && !sections[i].small {
+		upper.lacking = append(upper.lacking, u.lacking...)
+		if whole != nil && len(u.lacking) == 0 && !sections[i].small {
 			whole[sections[i].key] = true
 		}
 	}

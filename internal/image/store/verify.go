@@ -155,7 +155,8 @@ func (s *Store) readAll(ctx context.Context, images []Record) (damaged func(Reco
 		whole = whole && err == nil && len(lacking) == 0
 	}
 	allSound, readErr := proof.read(ctx, t, rows, all) // the second survey meets any failure, and says whose it is
-	if t, err = s.refresh(); err != nil {
+	t, err = s.refresh()
+	if err != nil {
 		return nil, err
 	} else if whole && allSound && readErr == nil && s.losses.Load() == losses {
 		return func(Record) ([]piece.Ref, error) { return nil, nil }, nil

@@ -193,7 +193,7 @@ func (c *census) hasBegun() bool {
 }
 
 // count walks an image.
-func (r *Replica) count(image store.Record) count {
+func (r *Replica) count(image store.Record) {
 	c := &r.census
 	now := count{losses: r.config.Store.Losses(), bytes: r.config.Store.Size(), due: time.Now().Add(censusPeriod)}
 	lacking, err := r.config.Store.Missing(r.ctx, image) // a store that cannot be listed is reported by its health check
@@ -205,7 +205,6 @@ func (r *Replica) count(image store.Record) count {
 		now.due = time.Now().Add(now.pause)
 	}
 	c.counts[image.Digest] = now
-	return now
 }
 
 // reportDamage counts the pieces that no origin has supplied, and forgets the images that gc has freed.
