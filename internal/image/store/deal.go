@@ -115,7 +115,12 @@ func (p *Proof) Hear(stream io.Reader) error {
 			return err
 		}
 		have += n
-		rows, _, err := s.rowsOf(s.recent(), have/keyBytes, func(i int) key { return key(buf[i*keyBytes:]) })
+		rows := rowSet{}
+		err = s.recent().lookUp(have/keyBytes, func(i int) key { return key(buf[i*keyBytes:]) }, func(_ int, copies entries) {
+			for _, e := range copies { // an image may use any of them
+				rows.add(e.pack, e.row)
+			}
+		})
 		if err != nil {
 			return err
 		}
