@@ -6,6 +6,7 @@
 #   raw      a raw file in the page cache               cold    the same, not in the page cache
 #   reflink  a reflink copy, if FILES is on XFS         commit  a VM's disk
 #   HOSTS  so many filled hosts boot two guests each, as soon as they can; the whole wait is then printed beside a warm boot
+#   IDLE   if set, the hosts only hold their shares, and boot nothing
 #   MBIT   the publisher's link (default: 1000)
 #   DISK   each origin has a disk of its own, which reads so many MB a second
 #   FILES  a folder on a disk that keeps the images between calls (default: in SCRATCH, which must then be on a disk)
@@ -46,7 +47,7 @@ if [[ ! -e $clone ]] && wanted reflink; then
 	cp --reflink=always "$base" "$clone" && change raw "$clone"
 fi
 sync "$base" "$overlay"
-for guest in $(seq $((2 * ${HOSTS:-0}))); do
+for guest in $([[ -n ${IDLE:-} ]] || seq $((2 * ${HOSTS:-0}))); do
 	"$BIN" lab trace "$guest" --image "gen:$size" --hosts 100 >"$dir/trace$guest"
 done
 "$BIN" keygen --out "$dir/key" &>/dev/null
@@ -100,8 +101,7 @@ measure() {
 	for host in $hosts; do start_host "$host"; done
 	if [[ -n $hosts ]]; then
 		"$build" warm last --farm --wait "${farm[@]}" &>/dev/null
-		boot last "$base" first
-		warm=$(seconds boot last "$base" second)
+		[[ -n ${IDLE:-} ]] || { boot last "$base" first && warm=$(seconds boot last "$base" second); }
 	fi
 	case $1 in
 	overlay) source=(publish "$overlay" --follow-backing) ;;
@@ -123,11 +123,11 @@ measure() {
 	} 2>"$dir/time" | tee "$dir/log" | {
 		grep -q '^bootable' || true # A commit, and an older build, have one stage.
 		since >"$dir/bootable"
-		[[ -z $hosts ]] || { boot next "$merged" third && since >"$dir/whole"; }
+		[[ -z $warm ]] || { boot next "$merged" third && since >"$dir/whole"; }
 		cat >/dev/null
 	}
 	[[ -s $dir/digest ]] || { cat "$dir/log" >&2 && false; }
-	[[ -z $hosts ]] || whole="; whole wait $(<"$dir/whole") s, warm boot $warm s"
+	[[ -z $warm ]] || whole="; whole wait $(<"$dir/whole") s, warm boot $warm s"
 	echo "$size, $1, ${build##*/}: bootable $(<"$dir/bootable") s, safe $(<"$dir/safe") s$whole; $(<"$dir/time") CPU-s; digest $(head -c 8 "$dir/digest")"
 	jobs -p | xargs kill 2>/dev/null || true
 	wait
