@@ -20,6 +20,7 @@ import (
 	"swarmboot/internal/origin/precedence"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs"
+	"swarmboot/internal/swarm/grid"
 )
 
 // Member is what Uploads need of the origin's part in the log.
@@ -57,6 +58,7 @@ type Roster interface {
 
 // Config is what Uploads need.
 type Config struct {
+	Hosts   func() []grid.Member
 	Store   *store.Store
 	FS      vfs.FS
 	Dir     string
