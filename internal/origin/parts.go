@@ -64,7 +64,6 @@ func (o *Origin) replicaConfig(scrubPause time.Duration) replica.Config {
 
 func (o *Origin) ingestConfig() ingest.Config {
 	return ingest.Config{
-		Hosts: o.hostsUp,
 		Store: o.store, FS: sharedFiles{o.disk}, Dir: o.dir, Library: o.library, Catalog: o.catalog,
 		Member: asMember{o}, Replica: o.replica, Shelf: o.shelf, Roster: o.roster, Others: o.others, Keys: o.peers.ring,
 		Guests: o.guests, Tasks: o.tasks, Log: o.log,

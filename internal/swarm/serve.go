@@ -25,13 +25,7 @@ func (s *Swarm) accept(listener net.Listener) {
 			s.config.Log.Warn("cannot accept a peer", "err", err)
 			time.Sleep(acceptPause)
 		default:
-			s.tasks.Go(func() {
-				if conn := conn.(*tls.Conn); conn.HandshakeContext(s.ctx) == nil && conn.ConnectionState().NegotiatedProtocol == link.VouchProtocol {
-					s.vouch(conn)
-				} else {
-					s.server.Serve(s.ctx, conn, handler{s})
-				}
-			})
+			s.tasks.Go(func() { s.server.Serve(s.ctx, conn.(*tls.Conn), handler{s}) })
 		}
 	}
 }

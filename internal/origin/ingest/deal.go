@@ -35,9 +35,6 @@ func (u *Uploads) deal(r *http.Request, lease *publish) bool {
 			})
 		}
 		lease.Proof.Deal(seat)
-		if seat.Number == 0 {
-			u.config.Tasks.Go(func() { u.askHosts(lease) })
-		}
 	})
 	return true
 }

@@ -20,7 +20,6 @@ import (
 	"swarmboot/internal/origin/precedence"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs"
-	"swarmboot/internal/swarm/grid"
 )
 
 // Member is what Uploads need of the origin's part in the log.
@@ -58,7 +57,6 @@ type Roster interface {
 
 // Config is what Uploads need.
 type Config struct {
-	Hosts   func() []grid.Member
 	Store   *store.Store
 	FS      vfs.FS
 	Dir     string
