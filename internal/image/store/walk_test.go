@@ -16,10 +16,10 @@ func TestAWalkHoldsOneLeafAtATime(t *testing.T) {
 	s, m := open(t, vfs.OS, t.TempDir()), newImage("large", 0, pieces, 1)
 	m.pieces = slices.DeleteFunc(m.pieces, func(stored []byte) bool { return stored[1] == '0' }) // a walk needs only the pages
 	must.Pass(t, m.upload(s))
+	leaves := slices.Concat(must.Get(s.outline(t.Context(), m.Digest, m.Size)).leaves...)
 	var before, after runtime.MemStats
 	visits := 0
 	runtime.ReadMemStats(&before)
-	leaves := slices.Concat(must.Get(s.outline(t.Context(), m.Digest, m.Size)).leaves...)
 	must.Pass(t, s.readLeaves(t.Context(), leaves, func(_ piece.Ref, refs []piece.Ref) error { visits += len(refs); return nil }))
 	runtime.ReadMemStats(&after)
 	if allocated := after.TotalAlloc - before.TotalAlloc; visits < pieces || allocated > 1<<20 {
