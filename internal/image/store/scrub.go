@@ -69,6 +69,9 @@ func (c *Scrubber) Due() ([]Scrubbing, error) {
 	return due, nil
 }
 
+// Packs is how many Due has last looked through.
+func (c *Scrubber) Packs() int { return len(c.tried) }
+
 // Scrub checks a pack's pieces and rows, and writes its sums. It returns how many pieces it leaves with no good copy, which Missing then lists.
 func (c *Scrubber) Scrub(ctx context.Context, job Scrubbing) (lost int, err error) {
 	s, p := c.store, job.pack

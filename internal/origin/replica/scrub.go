@@ -17,6 +17,8 @@ const (
 	scrubRate = 16 << 20
 	// defaultScrubPause is the wait between looks for work, and before a failed repair is tried again.
 	defaultScrubPause = time.Minute
+	// packsPerPause take 50 ms to look through. For so many more, the scrub waits another pause when it has no work.
+	packsPerPause = 5000
 )
 
 // scrubState is what the scrub has found.
@@ -42,6 +44,7 @@ type scrub struct {
 	*Replica
 	reader *store.Scrubber
 	due    []store.Scrubbing // for the next round
+	rested int               // the rounds that have been left out since the last listing
 }
 
 func (r *Replica) scrubStore(pause time.Duration) {
@@ -62,6 +65,11 @@ func (s *scrub) listDue() (err error) {
 }
 
 func (s *scrub) round() (errs error) {
+	if len(s.due) == 0 && s.rested < s.reader.Packs()/packsPerPause {
+		s.rested++
+		return nil
+	}
+	s.rested = 0
 	for _, job := range s.due {
 		lost, err := s.reader.Scrub(s.ctx, job)
 		if s.ctx.Err() != nil {
