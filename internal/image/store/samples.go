@@ -198,7 +198,7 @@ func (s *Store) keepSample(ctx context.Context, r Record) {
 		data = binary.BigEndian.AppendUint32(data, kept.keys[i])
 	}
 	s.samples.keep(r.Digest, kept)
-	if m.whole && m.highest < math.MaxUint64 && !s.squeezed.Load() && !s.full() {
+	if m.whole && m.highest < math.MaxUint64 && s.hasRoomToSpare(int64(len(data))) {
 		s.writeNote(samplesDir, r.Digest.String(), binary.BigEndian.AppendUint64(data, xxh3.HashSeed(data, r.Digest.Key())))
 	}
 }
