@@ -64,8 +64,7 @@ func (t *trial) report(what, format string, values ...any) {
 
 // reportTime reports a command's seconds, or how it failed.
 func (t *trial) reportTime(what string, took time.Duration, err error) {
-	var exit *exec.ExitError
-	if errors.As(err, &exit) {
+	if exit, failed := errors.AsType[*exec.ExitError](err); failed {
 		log.Print(err)
 		t.report(what, "exit %d", exit.ExitCode())
 		return

@@ -28,14 +28,18 @@ func releases(count int) history {
 }
 
 // publishBesideReleases times small publishes beside 2,000 releases, and beside 20. Few of their pieces are new, to save room.
-// It does not wait for the origins to check their images, since a publish must not either.
+// The first ones come while the origins check their images, which on a first start keeps every core busy.
 func (t *trial) publishBesideReleases() {
 	for _, count := range []int{20, t.scaled(2000)} {
 		h := history{images: count, pieces: largeImage, fresh: 400}
-		t.subject = fmt.Sprintf("%d releases of 80 GB", count)
+		t.subject = fmt.Sprintf("%d releases of 80 GB, just started", count)
 		t.open(h.store(), 2, 0)
 		check(t.Origins.Start())
 		t.awaitImages(h)
+		t.reportPublishes(3)
+		t.subject = fmt.Sprintf("%d releases of 80 GB", count)
+		t.startOrigins()
+		t.settle(t.Origins[0])
 		t.reportPublishes(9)
 	}
 }

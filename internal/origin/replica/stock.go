@@ -23,7 +23,7 @@ func (r *Replica) Stock(query originapi.StockQuery) originapi.Stock {
 	} else {
 		live, _ := r.config.Catalog.Live()
 		removed, _ := r.config.Catalog.Spared()
-		stock.Images = append(removed, live...)
+		stock.Images = slices.Concat(removed, live)
 		slices.Reverse(stock.Images) // the newest is likeliest to be booted
 	}
 	if query.NoProfiles {
