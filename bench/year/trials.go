@@ -190,9 +190,9 @@ func (t *trial) hugeImage() {
 	t.reportPeak("peak memory")
 }
 
-// join measures what other hosts' coming and going in its rack costs a host that has placed an image of 80 GB.
+// join measures what other hosts' joining its rack costs a host that has placed an image of 80 GB.
 func (t *trial) join() {
-	t.oneImage(3)
+	t.oneImage(5)
 	warm := t.Hosts[0]
 	warm.Flags = []string{"--no-keep-awake", "--memory=4GiB", "--cache-size=200GiB"}
 	t.startHost(warm)
@@ -206,6 +206,7 @@ func (t *trial) join() {
 		t.report("a warm host's time "+what, "%.2f CPU-s", cpuOf(warm)-before)
 	}
 	cost("while nothing happens", func() {})
-	cost("for a join in its rack", func() { t.startHost(t.Hosts[1]) })
-	cost("for a second join", func() { t.startHost(t.Hosts[2]) })
+	for _, host := range t.Hosts[1:] { // some only take slots from it, and others also give it a few
+		cost("for each join in its rack", func() { t.startHost(host) })
+	}
 }

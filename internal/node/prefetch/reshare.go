@@ -72,16 +72,20 @@ func (p *Placer) changeOfShare(ctx context.Context, g *placing, share grid.Share
 	} else if from == share {
 		return c, true
 	}
-	c.pages = map[uint64]bool{}
-	err := index.New(cached{p.Swarm}, g.Digest, g.Size).Walk(ctx, piece.Idle, func(page piece.Ref, _, _ int64) error {
-		c.pages[page.Name.Key()] = true
-		return p.Calm.Wait(ctx)
-	}, func(e index.Entry) error {
+	gain := func(e index.Entry) error {
 		if key := e.Ref.Name.Key(); share.Holds(key) && !from.Holds(key) {
 			c.gained = append(c.gained, e.Ref)
 		}
 		return nil
-	})
+	}
+	if share.Within(from) { // so no leaf is read
+		gain = nil
+	}
+	c.pages = map[uint64]bool{}
+	err := index.New(cached{p.Swarm}, g.Digest, g.Size).Walk(ctx, piece.Idle, func(page piece.Ref, _, _ int64) error {
+		c.pages[page.Name.Key()] = true
+		return p.Calm.Wait(ctx)
+	}, gain)
 	return c, err == nil
 }
 

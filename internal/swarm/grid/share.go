@@ -80,6 +80,17 @@ func (s Share) StandsIn() bool { return s.away != slotSet{} }
 // ExceedsRoutes reports whether the share may hold keys for which the host is not the first delegate.
 func (s Share) ExceedsRoutes() bool { return s.evened || s.StandsIn() || s.forRack != slotSet{} }
 
+// Within is true only if another share holds every key that this one does.
+func (s Share) Within(other Share) bool {
+	for i := range s.own {
+		first := other.forRack[i] | other.own[i] // the slots of which other has every key
+		if s.forRack[i]&^first != 0 || s.own[i]&^other.own[i] != 0 {
+			return false
+		}
+	}
+	return s.away == other.away
+}
+
 // Holds reports whether a key is in the share.
 func (s Share) Holds(key uint64) bool { return s.forRack.has(slotOf(key, 0)) || s.HoldsForRow(key) }
 
