@@ -93,7 +93,7 @@ func (s *Store) sampleOf(ctx context.Context, r Record) sample {
 	}
 	leaves := slices.Concat(o.leaves...)
 	if len(leaves) >= manyLeaves {
-		if m = s.sampleUpTo(ctx, o, leaves, leafBound); m.highest < leafBound { // so any higher start would have ended there too
+		if m := s.sampleUpTo(ctx, o, leaves, leafBound); m.highest < leafBound { // so any higher start would have ended there too
 			return m
 		}
 	}
