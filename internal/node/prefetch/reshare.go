@@ -72,8 +72,9 @@ func (p *Placer) changeOfShare(ctx context.Context, g *placing, share grid.Share
 	} else if from == share {
 		return c, true
 	}
+	holds, held := share.Holder(), from.Holder()
 	gain := func(e index.Entry) error {
-		if key := e.Ref.Name.Key(); share.Holds(key) && !from.Holds(key) {
+		if key := e.Ref.Name.Key(); holds(key) && !held(key) {
 			c.gained = append(c.gained, e.Ref)
 		}
 		return nil
@@ -93,7 +94,8 @@ func (p *Placer) changeOfShare(ctx context.Context, g *placing, share grid.Share
 func (p *Placer) applyChange(g *placing, c shareChange) bool {
 	if c.pages != nil {
 		p.setWatched(g, grid.Share{}) // it is on neither meanwhile
-		c.watch.Change(func(key uint64) bool { return c.to.Holds(key) || c.pages[key] }, c.gained)
+		holds := c.to.Holder()
+		c.watch.Change(func(key uint64) bool { return holds(key) || c.pages[key] }, c.gained)
 		p.setWatched(g, c.to)
 	}
 	return c.watch.Whole()

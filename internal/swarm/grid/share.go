@@ -92,15 +92,23 @@ func (s Share) Within(other Share) bool {
 }
 
 // Holds reports whether a key is in the share.
-func (s Share) Holds(key uint64) bool { return s.forRack.has(slotOf(key, 0)) || s.HoldsForRow(key) }
+func (s Share) Holds(key uint64) bool { return s.holds(key) }
+
+// Holder returns Holds for a caller with very many keys. It does not copy the share for each.
+func (s Share) Holder() func(key uint64) bool { return s.holds }
+
+func (h *hand) holds(key uint64) bool { return h.forRack.has(slotOf(key, 0)) || h.holdsForRow(key) }
 
 // HoldsForRow leaves out the keys that only the rack's own copy needs. It goes on beyond the delegates of a route,
 // so that every key is in one share.
-func (s Share) HoldsForRow(key uint64) bool {
-	for choice := 0; s.own != (slotSet{}); choice++ {
-		if slot := slotOf(key, choice); !s.away.has(slot) {
-			return s.own.has(slot)
+func (s Share) HoldsForRow(key uint64) bool { return s.holdsForRow(key) }
+
+func (h *hand) holdsForRow(key uint64) bool {
+	for choice := 0; ; choice++ {
+		if slot := slotOf(key, choice); !h.away.has(slot) {
+			return h.own.has(slot)
+		} else if h.own == (slotSet{}) { // every slot may be away
+			return false
 		}
 	}
-	return false
 }
