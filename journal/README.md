@@ -76,6 +76,8 @@ Entries from before 0.7.0 name scripts in `test/known`. Those are now in `test/s
 | [steering](steering.md) | A host fetches the hot set, follows each guest along the merged order, and reads ahead where that fails. | Yes. [filling-hosts](filling-hosts.md) has today's background fill. |
 | [slow-start](slow-start.md) | Steering starts with 8 pieces wherever a guest enters the plan, so stray reads do not crowd out the hot set. | Yes. |
 | [live-profiles](live-profiles.md) | Hosts learn from guests that are still booting. It also has a cold host's floor, and what did not lower its cost. | Yes, though it saves bytes and hardly any time. |
+| [long-links](long-links.md) | A scan keeps four round trips of its reading ahead. It also has why near hosts are slower beside a far site. | Yes, though a neighbour's reads take a few milliseconds longer. |
+| [small-caches-and-slow-disks](small-caches-and-slow-disks.md) | A cache that cannot hold the hot set gets no bulk, and the device gets the cache's writes in steps. | Yes. |
 | [batches](batches.md) | Bulk travels in batches. It also has the collectors of neighbouring pieces, which lost, and a cold host's floor. | Yes, though no gain in time was shown. |
 | [regions](regions.md) | The cold storms' targets and floors, and three designs that cut the messages of a storm with no plan (77deca9, 0f781f8, 107e198). | The designs were taken out. The floors stand. |
 | [placement](placement.md) | Every rack holds one copy of a release, shared among its hosts. | As a first step. [filling-hosts](filling-hosts.md) overturned stopping there. |
