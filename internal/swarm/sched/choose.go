@@ -83,7 +83,7 @@ func (s *Scheduler) choose(f *fetch) (*peer, wire.Mode) {
 	if p := s.gateway(f); p != nil {
 		return p, wire.Insist
 	}
-	if p := s.origin(f, !f.awaitsOrigin()); p != nil && f.insist {
+	if p := s.origin(f, !f.awaitsOrigin() && !s.hopeful(f)); p != nil && f.insist {
 		return p, wire.Insist
 	} else if p != nil {
 		return p, wire.Routed

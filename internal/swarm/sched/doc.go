@@ -45,7 +45,7 @@
 //     What other guests read, and what holds up its earlier pieces, makes no difference.
 //   - Overload is no fault. A peer is late only by comparison with what others answer meanwhile, and every timeout and hedge
 //     delay grows with the host's wait for a processor, with distance and, where an origin is concerned, with the origins' queues (queues.go).
-//   - Only an origin says how full it is, and it decides whether to send a second copy (origin.go). Its word lasts under a second,
+//   - An origin says how full it is, and has the last word on a second copy (origin.go). No word of a queue lasts 2 s,
 //     so none can hold up the way round a later fault for long.
 //   - Pieces that arrive twice draw on a budget. While that is spent, no piece is asked of a second peer (budget.go).
 //

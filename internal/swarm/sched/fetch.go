@@ -202,7 +202,11 @@ func (s *Scheduler) timed(f *fetch, a ask, m *wire.Message) {
 		return
 	}
 	s.judgeRace(f, a)
-	s.noteQueue(p, min(m.Time, s.now-f.demandedAt))
+	if p.origin {
+		s.noteQueue(p, min(m.Time, s.now-f.demandedAt))
+	} else if m.Origin > 0 && len(s.peers.origins) > 0 {
+		s.noteQueue(p, min(m.Origin-s.distanceTo(s.nthOrigin(f, 0)), s.now-f.demandedAt))
+	}
 }
 
 func (s *Scheduler) reason(f *fetch) Reason {

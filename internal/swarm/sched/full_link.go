@@ -22,7 +22,7 @@ type ownLink struct {
 // because the window keeps the link's queue short, and so it often seems free.
 func (s *Scheduler) watchOwnLink() {
 	s.ownLink.queue = s.commonQueue()
-	if s.queuedFor(prompt+s.leastTurn()) && (s.shortOfLink() || s.linkIsFull()) {
+	if s.queuedFor(prompt+s.leastTurn()) && s.shortestQueue(nil) < 2*prompt && (s.shortOfLink() || s.linkIsFull()) {
 		s.ownLink.shortAt = s.now
 	}
 }

@@ -85,11 +85,11 @@ func (s *Scheduler) probationEnds(p *peer) time.Duration {
 	return max(p.suspectedAt, p.pingedAt, p.trial.at) + wait
 }
 
-// originsFail reports that an origin owes a guest a piece, and that none is trusted. The read is not stranded while a relay seems
+// originsFail reports that a read is late or an origin owes one, and that no origin is trusted. The read is not stranded while a relay seems
 // to be at work on it, and that relay has no guest of its own to be stranded.
 func (s *Scheduler) originsFail() bool {
 	owes := func(p *peer) bool { return p.owesSince != 0 }
-	return slices.ContainsFunc(s.peers.origins, owes) && !slices.ContainsFunc(s.peers.origins, s.trusted)
+	return (s.behind || slices.ContainsFunc(s.peers.origins, owes)) && s.cutOff()
 }
 
 // judgePiece takes a piece that p has just delivered, whose request left at askedAt. Nothing else clears a suspect.

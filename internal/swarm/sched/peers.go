@@ -34,7 +34,7 @@ type peer struct {
 	lastHeard, lastPiece, testedAt time.Duration
 	lackedAt                       time.Duration // when an origin last had no good copy of a piece
 	path                           pace.Path
-	queue                          originQueue
+	queue                          queueDelay
 	way                            way // a host's, while this one is cut off
 	scoutedAt                      time.Duration
 

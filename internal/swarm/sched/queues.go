@@ -8,24 +8,52 @@ import (
 // queueMemory is how long an answer tells of the queues that it passed. One that has gone must not hold a read up for long.
 const queueMemory = 2 * readHedgeDelay
 
-// originQueue is how long a guest's piece waits at an origin, by that origin's latest word, and then on its way here.
-type originQueue struct{ wait, at time.Duration }
+// queueDelay is how long guests' pieces wait at the origins, by one peer's account: an origin's own word, or what a relay says of its waits.
+type queueDelay struct{ wait, at time.Duration }
 
-// noteQueue takes what an origin has just said of its queue.
+// current returns the wait unless it is stale. The longer a queue, the rarer are the pieces that tell of it, so the longer they count.
+func (q queueDelay) current(now time.Duration) time.Duration {
+	if now-q.at > queueMemory+min(q.wait, queueMemory) {
+		return 0
+	}
+	return q.wait
+}
+
+// noteQueue takes what a peer has just said of a queue. An origin's word stands, with the wait on its way here added.
+// A relay's shorter wait is believed by halves, since one that joined a fetch late has waited little.
 func (s *Scheduler) noteQueue(p *peer, said time.Duration) {
 	if p.origin {
-		p.queue = originQueue{said + p.queued(), s.now}
+		p.queue = queueDelay{said + p.queued(), s.now}
+	} else {
+		p.queue = queueDelay{max(said, (said+p.queue.current(s.now))/2, 1), s.now}
 	}
 }
 
-// queueAt is how long a guest's piece may now take from an origin, apart from distance.
-// Silence may be a queue beyond its card too, but a long one is a fault.
-func (s *Scheduler) queueAt(p *peer) time.Duration {
-	silence := min(s.lag(p)-p.path.Shortest(), 2*prompt)
-	if s.now-p.queue.at > queueMemory {
-		return max(silence, 0)
+// reportedQueue is the longest wait at the origins that most relays tell of, and at least two. An origin whose packets are being
+// dropped cannot tell that it is full, and its word would not get here if it could. See journal/origins-word.md.
+func (s *Scheduler) reportedQueue() time.Duration {
+	waits := make([]time.Duration, 0, 64)
+	for _, p := range s.peers.all {
+		if wait := p.queue.current(s.now); wait > 0 && !p.origin {
+			waits = append(waits, wait)
+		}
 	}
-	return max(silence, p.queue.wait)
+	doubted := max(len(waits)/2, 1)
+	if len(waits) <= doubted {
+		return 0
+	}
+	slices.Sort(waits)
+	return waits[len(waits)-1-doubted]
+}
+
+// queueAt is how long a guest's piece may now take from an origin, apart from distance. Silence may be a queue too, but a long one is a fault.
+// Relays ask their own site's origins while any works, so their waits then say nothing of another site's.
+func (s *Scheduler) queueAt(p *peer) time.Duration {
+	reported := s.reported
+	if p.far && slices.ContainsFunc(s.peers.origins, func(o *peer) bool { return !o.far && s.trusted(o) }) {
+		reported = 0
+	}
+	return max(min(s.lag(p)-p.path.Shortest(), 2*prompt), p.queue.current(s.now), reported)
 }
 
 // shortestQueue is that of the least busy origin but one. If no other is trusted, that one has only its own word to go by.
@@ -39,6 +67,9 @@ func (s *Scheduler) shortestQueue(but *peer) time.Duration {
 	}
 	if shortest < 0 && but != nil && !but.pathFails {
 		shortest = s.queueAt(but)
+	}
+	if shortest < 0 {
+		shortest = s.reported
 	}
 	return max(shortest, s.ownLink.queue)
 }

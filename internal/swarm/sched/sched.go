@@ -94,6 +94,7 @@ type Scheduler struct {
 	window           window
 	firstGuest       wire.Guest    // the label of guest 0, which differs from host to host
 	behind, stranded bool          // see watchGuests; as of the last tick
+	reported         time.Duration // reportedQueue, likewise
 	standingQueue    time.Duration // queueOnEveryWay, likewise
 	distances        distances     // likewise
 	ownLink          ownLink
@@ -197,6 +198,7 @@ func (s *Scheduler) Tick() {
 	if !s.overslept {
 		s.measureDistances()
 		s.measureRouteSlack()
+		s.reported = s.reportedQueue()
 		s.standingQueue = s.queueOnEveryWay()
 		s.examine()
 		s.watchGuests()
