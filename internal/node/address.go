@@ -18,6 +18,7 @@ import (
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs"
+	"swarmboot/internal/swarm/further"
 	"swarmboot/internal/swarm/grid"
 )
 
@@ -129,7 +130,7 @@ func (l *locator) choose(ctx context.Context) (location, error) {
 		l.last.Update(func(string) string { return ip.String() })
 		l.last.Flush()
 	}
-	self := grid.Member{Addr: netip.AddrPortFrom(ip, l.listening.Port()).String(), Also: grid.JoinAlso(choice.Also), Site: l.config.Site,
+	self := grid.Member{Addr: netip.AddrPortFrom(ip, l.listening.Port()).String(), Also: further.Join(choice.Also), Site: l.config.Site,
 		Rack: cmp.Or(l.config.Rack, choice.Subnet())}
 	return location{self, identity.Location{Addr: self.Addr, Unsure: !l.settled, Near: func(addr string) identity.Nearness {
 		switch was, err := netip.ParseAddrPort(addr); {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"swarmboot/internal/platform/gate"
-	"swarmboot/internal/swarm/grid"
+	"swarmboot/internal/swarm/further"
 )
 
 const (
@@ -25,7 +25,7 @@ var dial = gate.Dial
 func (s *Swarm) connect(ctx context.Context, addr string, late chan net.Conn) (net.Conn, error) {
 	failed := make(chan error, 1)
 	s.tasks.Go(func() {
-		conn, err := dial(s.ctx, addr, grid.Alternatives(*s.members.Load(), addr)...)
+		conn, err := dial(s.ctx, addr, further.Of(*s.members.Load(), addr)...)
 		if err != nil {
 			s.undialled.Store(addr, nil)
 			failed <- err

@@ -38,7 +38,8 @@ func (f *farm) stallingHost(stall time.Duration) (host *swarm.Swarm, addr string
 	disk.SetHook(func(op crashfs.Op) error {
 		if op.Kind == crashfs.TryRead {
 			return syscall.EAGAIN
-		} else if op.Kind == crashfs.Read {
+		}
+		if op.Kind == crashfs.Read {
 			stalledUntil.CompareAndSwap(nil, new(time.Now().Add(stall)))
 			time.Sleep(time.Until(*stalledUntil.Load()))
 		}

@@ -4,7 +4,7 @@ import (
 	"net/netip"
 	"slices"
 
-	"swarmboot/internal/swarm/grid"
+	"swarmboot/internal/swarm/further"
 )
 
 // Choice is what a host offers.
@@ -28,7 +28,7 @@ func (s Survey) Choose(last netip.Addr) Choice {
 		repeats := slices.ContainsFunc(taken, func(own Own) bool { return own.Device == other.Device && own.Addr().Is4() == other.Addr().Is4() })
 		// A site whose origins are all behind a tunnel has a network of its own, to which no route points.
 		leadsToPeers := other.Device == choice.Device || s.routed(other, last) || s.kind(choice.Own) == Tunnel && s.kind(other) == Ordinary
-		if leadsToPeers && !repeats && !other.Temporary && s.kind(other) != GuestBridge && len(choice.Also) < grid.MaxAlso {
+		if leadsToPeers && !repeats && !other.Temporary && s.kind(other) != GuestBridge && len(choice.Also) < further.Max {
 			taken, choice.Also = append(taken, other), append(choice.Also, other.Addr())
 		}
 	}

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"swarmboot/internal/swarm/grid"
+	"swarmboot/internal/swarm/further"
 	"swarmboot/test/must"
 )
 
@@ -55,7 +55,7 @@ func TestAHostOffersTheAddressesThatPeersCanReach(t *testing.T) {
 	} {
 		last, _ := netip.ParseAddr(c.last)
 		choice := survey(c.own, c.routes).Choose(last)
-		if got := grid.JoinAlso(append([]netip.Addr{choice.Addr()}, choice.Also...)); got != c.want || choice.Routed != (len(c.routes) > 0) {
+		if got := further.Join(append([]netip.Addr{choice.Addr()}, choice.Also...)); got != c.want || choice.Routed != (len(c.routes) > 0) {
 			t.Errorf("%s: it offers %s (routed: %v), and not %s", name, got, choice.Routed, c.want)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/origin/serve"
+	"swarmboot/internal/swarm/further"
 	"swarmboot/internal/swarm/grid"
 )
 
@@ -26,7 +27,7 @@ func (f *Fleet) CheckIn(w http.ResponseWriter, r *http.Request) error {
 		checkStates(hello.Self.Drain, hello.Self.Stock), CheckCaller(hello.Caller)); err != nil {
 		return err
 	}
-	if err := grid.CheckAlso(hello.Self.Also); err != nil {
+	if err := further.Check(hello.Self.Also); err != nil {
 		return serve.Refused("the host's further addresses: %w", err)
 	}
 	if err := f.greet(r.Context(), hello); err != nil {

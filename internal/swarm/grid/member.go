@@ -9,7 +9,7 @@ import (
 // Member is one host of the roster.
 type Member struct {
 	Addr string `json:"addr"` // host:port; also the host's identity
-	// Also has further IP addresses at the same port, for peers that cannot connect to Addr: see JoinAlso.
+	// Also has further IP addresses at the same port, for peers that cannot connect to Addr: see package further.
 	Also string `json:"also,omitempty"`
 	Site string `json:"site,omitempty"`
 	Rack string `json:"rack"`
