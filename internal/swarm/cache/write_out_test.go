@@ -7,6 +7,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
 )
@@ -45,13 +46,21 @@ func (f *deviceFile) Sync() error {
 	return f.File.Sync()
 }
 
+// burst puts 6 MB before the virtual clock moves, so all of it is written before the first sync begins.
+func (r *rig) burst() {
+	for seed := range uint64(100) {
+		stored := randomBytes(seed, 60000)
+		r.Put(piece.Sum(stored), stored, Share)
+	}
+}
+
 // N3105: attaches waited for seconds behind one sync of the cache.
 func TestTheDeviceGetsASegmentInSteps(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		disk := &device{FS: crashfs.New(1)}
 		r := openRig(t, disk, 256<<20)
-		r.fill(1, 100, 60000, Share)
+		r.burst()
 		settle()
 		if len(r.claims()) != 100 || disk.most.Load() > writeOutStep {
 			t.Errorf("%d pieces are advertised, and the device got %d bytes at once", len(r.claims()), disk.most.Load())
@@ -64,7 +73,7 @@ func TestAFailedStepCountsAsAFailedSync(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		r := openRig(t, &device{FS: crashfs.New(1), failure: syscall.EIO}, 256<<20)
-		r.fill(1, 100, 60000, Share)
+		r.burst()
 		settle()
 		if stats := r.Stats(); len(r.everClaimed()) != 0 || stats.WriteErrors == 0 || stats.Bytes != 0 {
 			t.Errorf("%d pieces were advertised; %+v", len(r.everClaimed()), stats)
