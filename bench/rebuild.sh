@@ -4,6 +4,7 @@
 #   MBIT     the link into each origin (default: no limit)
 #   BUILDER  a shell command that writes the file $1 from NEXT, which is $2. The time then counts from its end.
 #   FOLLOW   0 publishes only after the builder, as older releases must
+# The CPU-s are those of the publish, and of a builder that it runs.
 # Needs jq, and for MBIT root and a network namespace of its own.
 # shellcheck source=bench/lib.sh
 source "$(dirname "$0")/lib.sh"

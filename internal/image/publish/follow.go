@@ -131,12 +131,14 @@ func (f *follower) look(ctx context.Context, in *input) {
 	}
 	if began := time.Now(); began.After(f.sweepAt) && len(f.sweep) > 0 {
 		count := min(len(f.sweep), 4*runtime.GOMAXPROCS(0))
-		f.read(ctx, in, f.sweep[:count])
-		f.sweep, f.sweepAt = f.sweep[count:], began.Add(sweepShare*time.Since(began))
+		parts := slices.Clone(f.sweep[:count])
+		f.sweep = f.sweep[count:]
+		f.read(ctx, in, parts)
+		f.sweepAt = began.Add(sweepShare * time.Since(began))
 	}
 }
 
-// read drafts some parts. One that has changed and still has holes is probably being filled, so it is due again.
+// read drafts some parts. One that has changed and still has holes is probably being filled, so the sweep takes it next.
 func (f *follower) read(ctx context.Context, in *input, parts []int64) {
 	if len(parts) == 0 {
 		return
@@ -160,8 +162,8 @@ func (f *follower) read(ctx context.Context, in *input, parts []int64) {
 	}
 	_ = reading.Wait() // A part may change under its reading. A destination that has failed will fail the finished file too.
 	for i, at := range parts {
-		if filling[i] && !slices.Contains(f.due, at) {
-			f.due = append(f.due, at)
+		if filling[i] {
+			f.sweep = slices.Insert(slices.DeleteFunc(f.sweep, func(other int64) bool { return other == at }), 0, at)
 		}
 	}
 }
