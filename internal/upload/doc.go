@@ -17,5 +17,7 @@
 // from each other once the rest has been sent. They are then offered like any piece, so only what an origin still lacks is sent again.
 // It cannot lend what it takes over from a base, so the origins reread that first. It goes in two stages if one lacks a sound copy.
 //
+// On slow links, a piece that all origins lack may go as a recipe; see package recipe. If that fails, so does the upload, before any binding.
+//
 // The first binding is the commit point. Any later failure is originapi.ErrUnknown, since the origins may finish by themselves.
 package upload

@@ -3,10 +3,16 @@
 // Package source opens the disk. [Run] binds the name only after that package has proven the bytes that were read, and the
 // [Destination] has made every piece durable.
 //
+// # Following a build
+//
+// While [Config.Build] runs, the unfinished file is drafted: its pieces go to the destination, but no index page does, and hosts learn
+// of pieces only from pages. The finished file is then published like any other, with the draft's answers at hand. So no rule of the
+// draft can change what the name stands for.
+//
 // # Reading only the change
 //
 // The publisher remembers its last 256 files in swarmboot/published under the user's cache folder. It reads only what differs from one of
-// them if all of these hold, and the digest is then that of a whole reading:
+// them if all of these hold, and the digest is then that of a whole reading with the earlier image's cutting:
 //
 //   - The earlier file is raw or qcow2, and the kernel guarantees that nobody has written, renamed or linked it since it was published.
 //     Its file system has stayed mounted, so after a reboot the first publish reads everything.

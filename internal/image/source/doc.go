@@ -15,7 +15,8 @@
 //	Packed files     packed.go, decoders.go, xz.go, and growth.go against bombs
 //	Archives         archive.go, tar.go, zip.go, appliance.go, and members.go for the choice of the disk
 //	Disk formats     raw.go, qcow2*.go, backing.go, vmdk*.go, vhd*.go, vdi.go, and convert.go for what qemu-img reads
-//	Proofs           proof.go has the rule; checksum.go, writers.go, readings.go and base_proof.go apply it
+//	Proofs           proof.go has the rule; checksum.go, writers.go, openers.go, readings.go and base_proof.go apply it
+//	Builds           unfinished.go opens a file that is still being written, and proves nothing
 //	Earlier files    lineage.go, version.go and reflink.go show where a disk differs from one that was read before
 //
 // # Unpacking
