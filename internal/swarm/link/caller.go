@@ -9,6 +9,7 @@ import (
 
 	"swarmboot/internal/platform/gate"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/swarm/pace"
 	"swarmboot/internal/swarm/wire"
 )
 
@@ -80,14 +81,14 @@ func (c *Caller) RunOn(ctx context.Context, self string, raw net.Conn, ring *key
 		return err
 	}
 	watch(conn)
-	e := newExchange(conn, stream, c.out)
+	e, began := newExchange(conn, stream, c.out), time.Now()
 	c.exchange.Store(e)
 	receive(hello)
 	e.others.Deliver()
 	return e.run(func(m *wire.Message) {
 		c.out.received(m)
 		if m.Kind == wire.Mark {
-			c.Send(&wire.Message{Kind: wire.Got})
+			c.Send(&wire.Message{Kind: wire.Got, Time: pace.Stamp(time.Since(began))})
 		} else {
 			receive(m)
 		}

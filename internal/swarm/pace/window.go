@@ -62,3 +62,33 @@ func (p *Path) Queued(delay time.Duration) time.Duration {
 	}
 	return delay - p.shortest
 }
+
+// WayBack tells how long acks queue on their way, from the times at which they left. Such a queue, as an upload makes,
+// lengthens every round trip, but no smaller window would shorten it.
+type WayBack struct {
+	offset uint32 // between the two clocks, in microseconds, by the quickest ack; it wraps as they do
+	seenAt time.Duration
+	seen   bool
+}
+
+// maxDrift bounds how far two clocks part in a second. The estimate fades at that rate, so that drift never passes for a queue.
+const maxDrift = 200 * time.Microsecond
+
+// Stamp returns what an ack says of the time at which it leaves. It is never 0, which stands for no time.
+func Stamp(now time.Duration) time.Duration {
+	return time.Duration(max(uint32(now.Microseconds()), 1)) * time.Microsecond
+}
+
+// Queued takes an ack's Stamp.
+func (w *WayBack) Queued(now, stamp time.Duration) time.Duration {
+	if stamp == 0 {
+		return 0
+	}
+	offset := uint32((now - stamp).Microseconds())
+	queued := time.Duration(int32(offset-w.offset))*time.Microsecond - (now-w.seenAt)/(time.Second/maxDrift)
+	if w.seen && queued > 0 {
+		return queued
+	}
+	*w = WayBack{offset, now, true}
+	return 0
+}

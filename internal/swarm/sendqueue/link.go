@@ -61,6 +61,7 @@ type Link struct {
 	owing    bool          // it is in Queue.owing
 	stalled  bool
 	path     pace.Path
+	wayBack  pace.WayBack
 }
 
 type sentBatch struct {
@@ -130,7 +131,7 @@ func (l *Link) Apply(m *wire.Message, now time.Duration) {
 	case wire.Cancel:
 		l.remove(m.Name)
 	case wire.Got:
-		l.got(now)
+		l.got(now, m.Time)
 	default:
 	}
 }
@@ -275,14 +276,14 @@ func (l *Link) Sent(now time.Duration) (wantsAck bool) {
 }
 
 // got takes the ack for the oldest batch.
-func (l *Link) got(now time.Duration) {
+func (l *Link) got(now, stamp time.Duration) {
 	if len(l.sent) == 0 {
 		return
 	}
 	oldest := shift(&l.sent)
 	l.charge(-oldest.charge)
 	l.setStalled(l.overdue(now))
-	l.queue.window.Observe(now, l.path.Queued(now-oldest.at), l.path.Shortest())
+	l.queue.window.Observe(now, l.path.Queued(now-oldest.at)-l.wayBack.Queued(now, stamp), l.path.Shortest())
 	l.queue.grant()
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/swarm/pace"
 	"swarmboot/internal/swarm/wire"
 )
 
@@ -209,5 +210,43 @@ func TestCallersCannotAddSitesWithoutEnd(t *testing.T) {
 	}
 	if len(sites.queues) != maxSites {
 		t.Errorf("there are %d queues", len(sites.queues))
+	}
+}
+
+func TestOnlyAQueueOnTheWayOutShrinksTheWindow(t *testing.T) {
+	const queue, wrap = 20 * time.Millisecond, 1 << 32 * time.Microsecond
+	for name, c := range map[string]struct {
+		out, back time.Duration
+		clock     func(time.Duration) time.Duration // the caller's
+		shrinks   bool
+	}{
+		"on the way out":             {out: queue, clock: pace.Stamp, shrinks: true},
+		"on the way back":            {back: queue, clock: pace.Stamp},
+		"back, as the clock wraps":   {back: queue, clock: func(t time.Duration) time.Duration { return pace.Stamp(t + wrap - time.Hour - time.Second) }},
+		"back, from 0.6.0":           {back: queue, clock: func(time.Duration) time.Duration { return 0 }, shrinks: true},
+		"out, to a clock that drags": {out: queue, clock: func(t time.Duration) time.Duration { return pace.Stamp(t - t/10_000) }, shrinks: true},
+	} {
+		q, now := New(true), time.Duration(0)
+		l := q.Open(func() {})
+		trip := func(out, back time.Duration) {
+			push(l, 0, piece.Idle)
+			l.Pop()
+			l.Sent(now)
+			stamp := c.clock(now + out + time.Millisecond)
+			now += out + back + 2*time.Millisecond
+			l.Apply(&wire.Message{Kind: wire.Got, Time: stamp}, now)
+		}
+		trip(0, 0)
+		now += time.Hour
+		if c.back > 0 {
+			trip(0, 0)
+		}
+		before := q.window.Bytes
+		for range 100 {
+			trip(c.out, c.back)
+		}
+		if shrank := q.window.Bytes < before; shrank != c.shrinks {
+			t.Errorf("with a queue %s, the window went from %d to %d", name, before, q.window.Bytes)
+		}
 	}
 }

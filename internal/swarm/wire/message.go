@@ -24,7 +24,7 @@ const (
 	Promote                   // Name, Urgency, Guest: an open request became more urgent
 	Cancel                    // Name
 	Complain                  // Name: the bytes sent for it were wrong
-	Got                       // the oldest Mark that is not yet answered has arrived
+	Got                       // Time (by the caller's clock, or 0): the oldest Mark that is not yet answered has arrived
 	Ping                      // Rank (the caller's hops to an origin, or 255); answered by Pong
 	Subscribe                 // send Have from now on
 
