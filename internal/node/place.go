@@ -30,7 +30,8 @@ func (n *Node) startPlacer() {
 	n.placer = prefetch.NewPlacer(prefetch.PlacerConfig{
 		Swarm: n.swarm, CacheLimit: n.config.CacheLimit, Calm: n.calm, Plan: n.latestPlan, Removed: n.removed,
 		MaxPieces: n.maxPieces(), FillLimit: n.fillLimit(), Log: n.log,
-		IsRoot: n.swarm.IsRoot, InUse: func() bool { return len(n.resolver.known.Get()) > 0 }, Capped: n.config.BackgroundRate > 0,
+		IsRoot: n.swarm.IsRoot, OnPlaced: n.swarm.RouteByNames,
+		InUse: func() bool { return len(n.resolver.known.Get()) > 0 }, Capped: n.config.BackgroundRate > 0,
 		Decode: n.decoded.Expect, WasRead: n.decoded.Holds, WatchCache: func(refs []piece.Ref) prefetch.Watch { return n.swarm.WatchCache(refs) },
 	})
 	for _, known := range n.resolver.known.Get() {

@@ -134,7 +134,13 @@ func (p *pass) placeShare(ctx context.Context, r Release, share grid.Share) (fou
 	if !found.fits {
 		p.partial = append(p.partial, r)
 	}
-	err = p.pour(ctx, func(add func(piece.Ref) error) error { return each(wanted, add) })
+	// A real guest is slow to begin, so placement often runs for a moment before a storm. So little is not worth the storm's stripes.
+	for _, part := range [][]piece.Ref{wanted[:len(wanted)/4], wanted[len(wanted)/4:]} {
+		if err = p.pour(ctx, func(add func(piece.Ref) error) error { return each(part, add) }); err != nil {
+			break
+		}
+		p.OnPlaced()
+	}
 	if err == nil {
 		err = keep(ctx, p.Swarm, wanted, piece.Idle)
 	}

@@ -46,6 +46,8 @@ type PlacerConfig struct {
 	WasRead func(piece.Name) bool
 	// IsRoot reports whether the host is the one that fetches a piece from the origins.
 	IsRoot func(key uint64) bool
+	// OnPlaced hears that the host has enough of a share, or of an upload, for its row to look for pieces where they are placed.
+	OnPlaced func()
 	// InUse reports whether the host has ever booted or warmed an image.
 	InUse func() bool
 	// Capped means that idle work has a rate limit, which nothing that the placer fetches may escape.

@@ -23,7 +23,7 @@ func (f *fixture) placer(share grid.Share, changes ...func(*PlacerConfig)) (*Pla
 		Swarm: f.fakeSwarm, CacheLimit: f.config.CacheLimit, Calm: NewCalm(func(sched.Yield, bool) {}), Log: f.config.Log,
 		Plan:    func(context.Context, Release) piece.Ref { return f.config.Plan },
 		WasRead: func(piece.Name) bool { return false },
-		IsRoot:  isRoot, InUse: func() bool { return true },
+		IsRoot:  isRoot, OnPlaced: func() {}, InUse: func() bool { return true },
 		WatchCache: f.watch,
 		Decode: func(refs []piece.Ref, _ piece.Urgency) []piece.Ref {
 			return slices.DeleteFunc(refs, func(ref piece.Ref) bool { return f.Has(ref.Name) })
@@ -339,5 +339,23 @@ func TestAHostPlacesItsShareButFillsOnlyOnceTheOthersHaveTheirs(t *testing.T) {
 		f.wantHeld(third)
 		p.Calm.SetPlacing(false)
 		f.wantHeld(shareOf(0, 1))
+	})
+}
+
+func TestAHostCountsAsPlacedFromAQuarterOfItsShare(t *testing.T) {
+	scenario(t, func(f *fixture) {
+		held := make(chan int, 2)
+		share := func() []int {
+			return slices.DeleteFunc(count(0, imageCount), func(n int) bool { return !f.inShare(n) })
+		}
+		p, rc := f.placer(third, func(c *PlacerConfig) {
+			c.OnPlaced = func() {
+				held <- len(slices.DeleteFunc(share(), func(n int) bool { return !f.Has(f.entries[n].Ref.Name) }))
+			}
+		})
+		p.Place(rc)
+		if got, all := <-held, len(share()); got < all/5 || got > all/3 {
+			f.Errorf("it said so with %d of %d pieces", got, all)
+		}
 	})
 }

@@ -123,6 +123,7 @@ func (p *Placer) readLeaf(ctx context.Context, leaf Leaf, urgency piece.Urgency)
 		p.Swarm.Prefetch(p.uploads.hotTag, hot, urgency)
 	}
 	p.Swarm.Prefetch(0, all, piece.Idle)
+	p.OnPlaced()
 }
 
 // awaitTurn lets the next storm's hot pieces yield only to this host's own guests. In a large farm, some other host is always busy.

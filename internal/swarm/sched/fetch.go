@@ -161,7 +161,6 @@ func (s *Scheduler) arrived(p *peer, m *wire.Message) {
 		f.dropAsk(p)
 	}
 	s.creditRoot(f, p)
-	s.placing = s.placing || f.urgency == piece.Idle
 	s.world.Keep(m.Name, m.Data, s.reason(f), len(f.readers)+len(f.waiters) > 0)
 	for _, r := range f.readers {
 		r.Deliver(m.Data, forOrigin)

@@ -146,6 +146,8 @@ func (s *stage) do(st step) error {
 		s.sched.hedgeBudget = hedgeBudget{s.now + time.Duration(maxBudget-must.Get(strconv.Atoi(rest[0])))*budgetRefill}
 	case "untried-link":
 		s.sched.window = window{bytes: initialWindow}
+	case "placed":
+		s.sched.RouteByNames()
 	case "lossy":
 		s.lossy = true
 	case "disk":

@@ -74,7 +74,7 @@ type Scheduler struct {
 	counterparts []string
 	rootCredit   int
 	emptySite    bool // see routed
-	placing      bool // an Idle piece has arrived
+	placing      bool // see RouteByNames
 
 	now        time.Duration // of the event in hand
 	nextTick   time.Duration
