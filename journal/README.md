@@ -83,6 +83,7 @@ Entries from before 0.7.0 name scripts in `test/known`. Those are now in `test/s
 | [placement](placement.md) | Every rack holds one copy of a release, shared among its hosts. | As a first step. [filling-hosts](filling-hosts.md) overturned stopping there. |
 | [early-fetch](early-fetch.md) | Hosts fetch a release while it is being published. | The idea does. [filling-hosts](filling-hosts.md) replaced the mechanism. |
 | [filling-hosts](filling-hosts.md) | One placer fills hosts with whole images, and the origins tell it when to wait. | Yes. [earning-placement](earning-placement.md) says which images. |
+| [joins](joins.md) | After a join, a host deals only with the pieces that change hands. | Yes. |
 | [earning-placement](earning-placement.md) | A host places the line of releases that it follows and images with many jobs, and trickles if the farm is never quiet. | Yes. |
 | [slow-filling](slow-filling.md) | Warming a farm took over twice as long as in 0.4.0, and reading the code gave three suspects. | Open: it does not show on up to 40 hosts. |
 | [root-shares](root-shares.md) | Every host fetches the pieces of an upload for which it is the root. | Yes. |
@@ -252,6 +253,7 @@ Entries from before 0.7.0 name scripts in `test/known`. Those are now in `test/s
 | [backups](backups.md) | A backup copies packs with no lock, keeps `gc` away for the last few, and is always a new folder. | Yes. |
 | [copied-logs](copied-logs.md) | A member notices that its store is a copy, and a backup answers only the farm's own key. | Yes. |
 | [seats-have-holders](seats-have-holders.md) | A seat belongs to a store or a socket, and in a pair it goes to another machine only by `replace`. | Yes. |
+| [many-names](many-names.md) | Records stay in memory and are reviewed in turn, origins exchange differences, and releases keep samples for the guess of a parent. | Yes. |
 
 | A design that lost | Why | Entry | Commit |
 |---|---|---|---|
