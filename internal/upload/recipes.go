@@ -3,6 +3,7 @@ package upload
 import (
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	slowBatch = 60 * time.Millisecond
 	// recipeBatches go as recipes after a slow batch. They may then be quick only because they are short.
 	recipeBatches = 32
+	// recipeOffers more batches are then under way, since each makes two more round trips through the full link.
+	recipeOffers = 16
 	// leastStored is the size from which a recipe can save more than its plan takes.
 	leastStored = 2 << 10
 )
@@ -25,12 +28,17 @@ const (
 // recipes shortens a transfer's batches while the links are slow. It saves processor time otherwise. See journal/fewer-bytes.md.
 type recipes struct {
 	credit atomic.Int64 // batches that are still to be shortened
+	widen  func()       // adds the recipeOffers, once
 	turn   atomic.Uint64
 	usable atomic.Bool // every origin takes recipes from this program and key
 }
 
 func (u *transfer) allowRecipes() {
-	u.recipes = new(recipes)
+	u.recipes = &recipes{widen: sync.OnceFunc(func() {
+		for range recipeOffers {
+			u.free <- &batch{}
+		}
+	})}
 	u.background.Go(func() {
 		_, err := originclient.AtOnce(u.remaining().Origins(), func(origin string) (none struct{}, _ error) {
 			plans, err := u.lease(origin).Plans(u.dealWith(u.ctx, origin), nil)
@@ -48,12 +56,17 @@ func (r *recipes) watch() (done func() bool) {
 	if r == nil {
 		return func() bool { return false }
 	}
-	return time.AfterFunc(slowBatch, func() { r.credit.Store(recipeBatches) }).Stop
+	return time.AfterFunc(slowBatch, func() {
+		if r.usable.Load() {
+			r.credit.Store(recipeBatches)
+			r.widen()
+		}
+	}).Stop
 }
 
 // shorten returns the batch with recipes in place of some of the chosen pieces. After any failure, the pieces go whole.
 func (u *transfer) shorten(b *batch, chosen []bool) *batch {
-	if u.recipes == nil || u.recipes.credit.Add(-1) < 0 || !u.recipes.usable.Load() {
+	if u.recipes == nil || u.recipes.credit.Add(-1) < 0 {
 		return b
 	}
 	buf := piece.NewBuffer(piece.BufferSize)

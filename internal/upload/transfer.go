@@ -66,7 +66,7 @@ func (b *batch) add(name piece.Name, stored []byte, content store.Content) {
 // With relay, a piece that all origins lack may go to one, which passes it on.
 func startTransfer(ctx context.Context, q originclient.Quorum, options Options, relay bool) (*transfer, error) {
 	u := &transfer{dropouts: dropouts{quorum: q, least: options.Least, dropped: map[string]bool{}, ends: map[string][]context.CancelFunc{}},
-		origins: q.Origins(), route: newRoute(), filling: &batch{}, batchBytes: batchBytes, free: make(chan *batch, offers+1)}
+		origins: q.Origins(), route: newRoute(), filling: &batch{}, batchBytes: batchBytes, free: make(chan *batch, offers+recipeOffers+1)}
 	for range offers {
 		u.free <- &batch{}
 	}

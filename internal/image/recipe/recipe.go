@@ -144,7 +144,8 @@ func (c *Cook) Donor(name piece.Name) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	plain, err := piece.Decode(piece.NewBuffer(piece.BufferSize), stored)
+	size, _ := piece.PlainSize(stored) // Decode reports a failure
+	plain, err := piece.Decode(piece.NewBuffer(size+piece.Slack), stored)
 	if err != nil {
 		return nil, err
 	}
