@@ -85,12 +85,13 @@ func (b *builder) awaitLeftovers(ctx context.Context, leftovers func() []process
 		if now := source.StateOf(b.file); now != state {
 			state, since = now, time.Now()
 		}
-		if len(running) == 0 {
+		switch {
+		case len(running) == 0:
 			return state, nil
-		} else if time.Since(since) > leftoverPatience {
+		case time.Since(since) > leftoverPatience:
 			b.log.Warn("the builder has left processes behind, which held up the publish and are ended now", "count", len(running), "first", running[0].Name())
 			return state, source.RefuseWriters(b.file)
-		} else if !retry.Sleep(ctx, leftoverPoll) {
+		case !retry.Sleep(ctx, leftoverPoll):
 			return state, ctx.Err()
 		}
 	}
