@@ -208,6 +208,9 @@ Entries from before 0.7.0 name scripts in `test/known`. Those are now in `test/s
 | [libzstd](libzstd.md) | libzstd compresses new pieces where there is a C compiler, and stored pieces keep their names. | Yes. |
 | [next-release](next-release.md) | Origins scrub their stores, so that a publish can trust receipts and need not read old pieces. | The scrub does. A publish [reads what it reuses](bugs/X3-publish-trusts-rotten-piece.md) again. |
 | [skimming](skimming.md) | A next release is hashed in the core's cache and holds no bytes, and origins pass new pieces on to each other. | Yes. |
+| [first-pass](first-pass.md) | A file on tmpfs is read once if no writer opened it, which was the publisher's kernel time. | Yes. |
+| [following-the-build](following-the-build.md) | A draft sends an unfinished file's pieces, and the finished file is read and proven as ever. | Yes. |
+| [fewer-bytes](fewer-bytes.md) | ext4's directories are cut apart, and slow links carry recipes that refer to old blocks. | Yes, though `landing` misses its target. |
 | [bootable-then-safe](bootable-then-safe.md) | A name is bound before the origins reread what it reuses, and its tags move afterwards. | Yes. |
 | [early-publish](early-publish.md) | With `--early`, pieces wait in a spool on the publisher's disk, and origins pull what guests ask for. | Yes. |
 | [reading-the-change](reading-the-change.md) | An overlay or a reflink copy is read only around its changes, until its cuts meet those of its base. | Yes. |
@@ -230,6 +233,8 @@ Entries from before 0.7.0 name scripts in `test/known`. Those are now in `test/s
 | Holding an early upload back until the digest is known | It took 6.21 s against 6.27. | [early-publish](early-publish.md) | 41e52ff |
 | Not asking the origins about a base's index pages | It gained nothing. | [reading-the-change](reading-the-change.md) | cb74d68 |
 | Reading a source without filling the page cache | It was slower. | [source-times](source-times.md) | 3659cac |
+| Mapping the source | It was half as fast as reading. | [first-pass](first-pass.md) | 46e7f540 |
+| Cutting the directories of XFS and NTFS apart | Real rebuilds had as many new bytes. | [fewer-bytes](fewer-bytes.md) | 2384eabc |
 | More room for an overlay's segments | The publish was bound by processors. | [whole-wait](whole-wait.md) | 37421c5 |
 
 ## Names, origins and collection
