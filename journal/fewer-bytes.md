@@ -37,7 +37,7 @@ The index is a file for each writer, keyed by the pieces' names. It need not fol
 so recipes there find only pieces that were written since.
 
 Recipes cost both ends processor time, so they are used only after a batch has waited 60 ms to be written, and an origin gives no plans while its verifiers hold a stream up.
-The first rule at first timed a batch's whole way, and took a publisher that was short of processors for a slow link: 2.81 s against 1.79. It now misjudges less often, but still does.
+That rule at first timed a batch's whole way, and took a publisher that was short of processors for a slow link: 2.81 s against 1.79. It now misjudges less often, but still does.
 
 `bench/rebuild.sh`, in seconds until bootable, with everything on four cores of a busy machine:
 
@@ -51,9 +51,9 @@ The first rule at first timed a batch's whole way, and took a publisher that was
 
 ## `landing` misses its target
 
-On 32 idle cores, in alternating runs. The new build, 9df737dc, had all of that day's changes. The first run of 7247799c met a busy host.
+On 32 idle cores, in alternating runs. The new build, ef83c461, had all of that day's changes. The first run of 7247799c met a busy host.
 
-| | 7247799c | 9df737dc | Target |
+| | 7247799c | ef83c461 | Target |
 |---|---|---|---|
 | Until attach, s | 4.63, 3.74, 3.88 | 2.90, 3.01, 3.04 | 0.5; it is 0.78 |
 | The whole wait, s | 16.56, 11.12, 10.64 | 10.57, 10.41, 10.30 | 0.7; it is 0.94 |

@@ -27,10 +27,10 @@ The second reading also began only when the first had ended, so nothing overlapp
 
 ## Results
 
-`bench/rebuild.sh` on `gen:16GiB` in tmpfs, with the publisher on 8 threads of an idle machine and two origins on 16 others. The runs alternated. The new build, 9df737dc,
+`bench/rebuild.sh` on `gen:16GiB` in tmpfs, with the publisher on 8 threads of an idle machine and two origins on 16 others. The runs alternated. The new build, ef83c461,
 also had the origins' shared rereading and direct sending, so only the kernel's time is this change's alone.
 
-| | 7247799c | 9df737dc |
+| | 7247799c | ef83c461 |
 |---|---|---|
 | Until bootable, s | 3.74, 3.99, 3.32 | 3.13, 2.90, 2.85 |
 | The publisher's CPU-s in the kernel | 5.6, 6.0, 5.1 | 3.6, 3.6, 3.5 |
