@@ -136,7 +136,8 @@ func (p *pass) placeShare(ctx context.Context, r Release, share grid.Share) (fou
 	}
 	// A real guest is slow to begin, so placement often runs for a moment before a storm. So little is not worth the storm's stripes.
 	for _, part := range [][]piece.Ref{wanted[:len(wanted)/4], wanted[len(wanted)/4:]} {
-		if err = p.pour(ctx, func(add func(piece.Ref) error) error { return each(part, add) }); err != nil {
+		err = p.pour(ctx, func(add func(piece.Ref) error) error { return each(part, add) })
+		if err != nil {
 			break
 		}
 		p.OnPlaced()
