@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -71,4 +73,22 @@ func TestTheStoresChangesTellWhatIsLackingAndWhatIsAStray(t *testing.T) {
 	expect(store.RecordChanges{Records: []store.Record{recordOf("a"), recordOf("c"), recordOf("new")}}, "[b] [new] [] [c a]")
 	expect(store.RecordChanges{Records: []store.Record{{Name: "c", Digest: piece.Name{1}}}, Gone: []string{"new"}}, "[b c] [] [c] [a]")
 	expect(store.RecordChanges{Whole: true, Records: []store.Record{recordOf("b")}}, "[a c] [] [] []")
+}
+
+func TestAFarmAtItsLimitOfNamesRefusesAnotherAndStillMovesItsTags(t *testing.T) {
+	f := newFarm(t)
+	for _, name := range []string{"old", "new"} {
+		f.do(Command{Bind: &Binding{Record: recordOf(name), Tags: []string{"latest"}}})
+	}
+	for i := len(f.state.Names) + len(f.state.Tags["latest"]); i < maxEntries-1; i++ {
+		f.state.Names[strconv.Itoa(i)] = Name{Removal: 1, Freed: true}
+	}
+	f.do(Command{Bind: &Binding{Record: recordOf("last")}})
+	_, atStart := f.LookUpToBind("next")
+	for _, err := range []error{atStart, f.log(f.begin(Command{Bind: &Binding{Record: recordOf("next")}})).Err()} {
+		if err == nil || !strings.Contains(err.Error(), "limit of 250000 names") {
+			t.Errorf("one name more gives %v", err)
+		}
+	}
+	f.do(Command{Tag: &Tagging{Tag: "latest", Image: Ref{Name: "old"}}})
 }
