@@ -12,6 +12,8 @@ import (
 )
 
 const (
+	// rawLimit bounds a wait that Go's scheduler is not told of. Its signal to yield normally ends one sooner.
+	rawLimit = 50 * time.Millisecond
 	// stuckAfter is how long all free workers may stay out of the epoll set before they count as away.
 	stuckAfter = 20 * time.Millisecond
 	// idleWaits in a row that bring nothing end a worker. One is too few, since the scheduler's signal ends a wait every 10 ms.
@@ -21,11 +23,12 @@ const (
 // pool is an epoll set and its workers.
 type pool struct {
 	epoll int
-	relay *Relay         // has stepped away exactly while no worker is free
+	relay *relay         // has stepped away exactly while no worker is free
 	users sync.WaitGroup // of epoll: the sources and the workers
 
 	mu      sync.Mutex
 	sources map[int32]*Source
+	clients int // the sources that bring requests
 	lastID  int32
 	workers int
 	free    int
@@ -46,7 +49,7 @@ func newPool() (*pool, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
-	relay, err := NewRelay(epoll)
+	relay, err := newRelay(epoll)
 	if err != nil {
 		_ = unix.Close(epoll)
 		return nil, err
@@ -73,6 +76,7 @@ func (p *pool) add(s *Source) {
 		p.lastID++
 	}
 	s.pool, s.id, p.sources[p.lastID] = p, p.lastID, s
+	p.clients += s.clients
 	p.users.Add(1)
 }
 
@@ -80,17 +84,15 @@ func (p *pool) remove(s *Source) (last bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	delete(p.sources, s.id)
+	p.clients -= s.clients
 	return len(p.sources) == 0
 }
 
-// spareThreads is how many workers may wait unseen by Go's scheduler.
-func spareThreads() int { return goruntime.Unseen() - int(threads.Load()) }
-
 // MayWaitUnseen reports whether a worker may keep its thread during a brief wait.
-func MayWaitUnseen() bool { return spareThreads() > 0 }
+func MayWaitUnseen() bool { return goruntime.Unseen() > 0 }
 
-// mostFree allows no more workers than connections, which have two sources each. It needs p.mu.
-func (p *pool) mostFree() int { return max(1, min(spareThreads(), len(p.sources)/2)) }
+// mostFree allows no more workers than clients. It needs p.mu.
+func (p *pool) mostFree() int { return max(1, min(goruntime.Unseen(), p.clients)) }
 
 // hire needs p.mu.
 func (p *pool) hire() {
@@ -199,7 +201,7 @@ func (p *pool) take(event unix.EpollEvent) *Source {
 	defer p.mu.Unlock()
 	p.waiting--
 	s := p.sources[event.Fd]
-	if event.Events == 0 || s == nil || !s.armed.Swap(false) {
+	if event.Events == 0 || s == nil || !s.armed.Swap(s.always) {
 		return nil
 	}
 	p.moved = true

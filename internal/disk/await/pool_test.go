@@ -87,6 +87,24 @@ func TestAHandlerOwnsItsSourceUntilItArmsIt(t *testing.T) {
 	})
 }
 
+func TestABellHearsEverySignalOfItsEventfds(t *testing.T) {
+	withAndWithoutSpareThreads(t, func(t *testing.T) {
+		rung := make(chan struct{})
+		bell := must.Get(NewBell(func(*Worker) { rung <- struct{}{} }))
+		defer bell.Close()
+		fd := must.Get(unix.Eventfd(0, unix.EFD_CLOEXEC))
+		defer unix.Close(fd)
+		must.Pass(t, bell.Add(fd))
+		defer bell.Remove(fd)
+		for range 100 {
+			must.Get(unix.Write(fd, []byte{1, 7: 0}))
+			<-rung
+			bell.Ring()
+			<-rung
+		}
+	})
+}
+
 func TestCloseOutlastsEveryHandler(t *testing.T) {
 	withAndWithoutSpareThreads(t, func(t *testing.T) {
 		for range 20 {

@@ -11,10 +11,10 @@ import (
 	"swarmboot/internal/platform/network"
 )
 
-// Relay lets the one goroutine that takes requests from a descriptor, the reader, step away to serve a request that may block.
-// If input arrives meanwhile, a new reader starts. So a client that sends one request at a time meets no hand-off, and no request
-// waits for another. Stepping away wakes no thread, unlike setting a Go timer.
-type Relay struct {
+// relay watches the pool's epoll set while no worker, or reader, is left to do so. If input arrives meanwhile, a new reader starts.
+// So a client that sends one request at a time meets no hand-off, and no request waits for another.
+// Stepping away wakes no thread, unlike setting a Go timer.
+type relay struct {
 	input, epoll int
 	file         *os.File // epoll, in Go's poller
 
@@ -22,8 +22,8 @@ type Relay struct {
 	away bool       // there is no reader; whoever clears this becomes the reader
 }
 
-// NewRelay returns a relay for a descriptor, which must stay open until Close.
-func NewRelay(input int) (*Relay, error) {
+// newRelay returns a relay for a descriptor, which must stay open until Close.
+func newRelay(input int) (*relay, error) {
 	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
@@ -38,17 +38,17 @@ func NewRelay(input int) (*Relay, error) {
 	if err := file.SetReadDeadline(time.Time{}); err != nil { // Go's poller refused the file, so Watch could not wait.
 		return nil, errors.Join(err, file.Close())
 	}
-	return &Relay{input: input, epoll: epoll, file: file}, nil
+	return &relay{input: input, epoll: epoll, file: file}, nil
 }
 
 // StepAway is for the reader. It must not touch the reader's state again, unless ComeBack says that it may.
-func (r *Relay) StepAway() { r.setAway(true) }
+func (r *relay) StepAway() { r.setAway(true) }
 
 // ComeBack tells whether the caller has become the reader.
-func (r *Relay) ComeBack() bool { return r.setAway(false) }
+func (r *relay) ComeBack() bool { return r.setAway(false) }
 
 // setAway has epoll report once: a hang-up always, and input if the reader is away.
-func (r *Relay) setAway(away bool) (was bool) {
+func (r *relay) setAway(away bool) (was bool) {
 	r.turn.Lock()
 	defer r.turn.Unlock()
 	was, r.away = r.away, away
@@ -61,7 +61,7 @@ func (r *Relay) setAway(away bool) (was bool) {
 }
 
 // Watch calls startReader whenever one is needed. It returns when the descriptor hangs up, or after Stop.
-func (r *Relay) Watch(startReader func()) {
+func (r *relay) Watch(startReader func()) {
 	raw, err := r.file.SyscallConn()
 	if err != nil {
 		return
@@ -81,7 +81,7 @@ func (r *Relay) Watch(startReader func()) {
 }
 
 // Stop ends Watch.
-func (r *Relay) Stop() { _ = r.file.SetReadDeadline(time.Unix(1, 0)) }
+func (r *relay) Stop() { _ = r.file.SetReadDeadline(time.Unix(1, 0)) }
 
 // Close needs every other call to have returned.
-func (r *Relay) Close() { r.file.Close() }
+func (r *relay) Close() { r.file.Close() }

@@ -13,10 +13,13 @@ import (
 type Source struct {
 	pool     *pool
 	fd       int
+	clients  int   // 1 if it brings requests
 	id       int32 // unlike fd, it is not soon reused, so a late event finds nobody
 	handle   func(w *Worker, events uint32)
 	armed    atomic.Bool // orders what precedes Arm before the handler, which Go's memory model would not infer from epoll
+	always   bool        // it belongs to a Bell, and needs no Arm
 	handling sync.WaitGroup
+	stopping sync.Once
 }
 
 // shared holds the pool while there are sources.
@@ -25,11 +28,19 @@ var shared struct {
 	pool *pool
 }
 
-// NewSource takes a descriptor over, even if it fails. Nothing is reported before the first Arm.
+// NewSource takes over the descriptor that brings a client's requests, even if it fails. Nothing is reported before the first Arm.
 func NewSource(fd int, handle func(w *Worker, events uint32)) (*Source, error) {
-	s := &Source{fd: fd, handle: handle}
+	return start(&Source{fd: fd, clients: 1, handle: handle})
+}
+
+// NewOutput is NewSource for a descriptor whose events are too rare to need a worker of their own.
+func NewOutput(fd int, handle func(w *Worker, events uint32)) (*Source, error) {
+	return start(&Source{fd: fd, handle: handle})
+}
+
+func start(s *Source) (*Source, error) {
 	if err := s.join(); err != nil {
-		_ = unix.Close(fd)
+		_ = unix.Close(s.fd)
 		return nil, err
 	}
 	if err := s.control(unix.EPOLL_CTL_ADD, 0); err != nil {
@@ -61,19 +72,26 @@ func (s *Source) control(op int, events uint32) error {
 	return unix.EpollCtl(s.pool.epoll, op, s.fd, &unix.EpollEvent{Events: events | unix.EPOLLONESHOT, Fd: s.id})
 }
 
-// Close waits for the handlers that are running. No other starts.
+// Stop waits for the handlers that are running. No other starts.
+func (s *Source) Stop() {
+	s.stopping.Do(func() {
+		shared.Lock()
+		last := s.pool.remove(s)
+		if last {
+			shared.pool = nil
+		}
+		shared.Unlock()
+		s.handling.Wait()
+		if last {
+			s.pool.relay.Stop()
+		}
+	})
+}
+
+// Close stops the source, and closes its descriptor.
 func (s *Source) Close() {
-	shared.Lock()
-	last := s.pool.remove(s)
-	if last {
-		shared.pool = nil
-	}
-	shared.Unlock()
-	s.handling.Wait()
+	s.Stop()
 	_ = s.control(unix.EPOLL_CTL_DEL, 0) // closing alone would not do, since the descriptor may have duplicates
 	_ = unix.Close(s.fd)
 	s.pool.users.Done()
-	if last {
-		s.pool.relay.Stop()
-	}
 }

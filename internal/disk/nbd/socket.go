@@ -41,9 +41,9 @@ type socket struct {
 // newSocket duplicates peer, which the caller must close and not use again.
 func newSocket(peer net.Conn) (_ *socket, err error) {
 	s := &socket{readable: make(chan struct{}, 1), maybeWritable: make(chan struct{}, 1)}
-	s.fd, s.input, err = newSource(peer, s.onInput)
+	s.fd, s.input, err = newSource(peer, await.NewSource, s.onInput)
 	if err == nil {
-		_, s.output, err = newSource(peer, s.onOutput)
+		_, s.output, err = newSource(peer, await.NewOutput, s.onOutput)
 	}
 	if err == nil {
 		err = errors.Join(unix.SetNonblock(s.fd, true), unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_SNDBUF, sendBuffer))
@@ -55,12 +55,14 @@ func newSocket(peer net.Conn) (_ *socket, err error) {
 	return s, nil
 }
 
-func newSource(peer net.Conn, handle func(*await.Worker, uint32)) (int, *await.Source, error) {
+type handler = func(*await.Worker, uint32)
+
+func newSource(peer net.Conn, create func(int, handler) (*await.Source, error), handle handler) (int, *await.Source, error) {
 	fd, err := duplicate(peer)
 	if err != nil {
 		return 0, nil, err
 	}
-	source, err := await.NewSource(fd, handle)
+	source, err := create(fd, handle)
 	return fd, source, err
 }
 

@@ -4,8 +4,10 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"swarmboot/internal/disk/await"
 	"swarmboot/internal/disk/device"
 	"swarmboot/internal/disk/vhostuser/protocol"
 	"swarmboot/internal/disk/vhostuser/virtqueue"
@@ -24,7 +26,8 @@ type connection struct {
 	session *device.Session
 	socket  *net.UnixConn
 	first   *protocol.Message
-	kicks   *kicks
+	kicks   *await.Bell    // calls serveRings
+	watched atomic.Bool    // a worker will look at the rings again, with no kick
 	working sync.WaitGroup // the goroutines that use the rings or the disk
 	drained chan struct{}  // closed once there are none
 
@@ -46,14 +49,13 @@ type connection struct {
 }
 
 func newConnection(s *device.Session, socket *net.UnixConn, first *protocol.Message) (*connection, error) {
-	var kicks *kicks
+	c := &connection{session: s, socket: socket, first: first, drained: make(chan struct{}), memory: new(virtqueue.Memory)}
 	if err := s.AwaitDescriptors(func() (err error) {
-		kicks, err = newKicks()
+		c.kicks, err = await.NewBell(c.serveRings)
 		return err
 	}); err != nil {
 		return nil, err
 	}
-	c := &connection{session: s, socket: socket, first: first, kicks: kicks, drained: make(chan struct{}), memory: new(virtqueue.Memory)}
 	c.finished.L = &c.mu
 	c.borrower = s.NewBorrower(c.copyLoan)
 	return c, nil
@@ -70,12 +72,13 @@ func (c *connection) Run() error {
 			}
 		}
 	})
-	c.working.Go(c.serveRings)
-	c.working.Go(func() { c.kicks.Watch(func() { c.working.Go(c.serveRings) }) })
+	c.working.Go(func() { // which stands for the pool's workers
+		<-c.session.Context().Done()
+		c.kicks.Stop()
+	})
 
 	<-c.session.Context().Done()
 	c.end(net.ErrClosed)
-	c.kicks.end()
 	c.awaitWorkers()
 	return c.cause
 }
@@ -141,11 +144,12 @@ func (c *connection) awaitWorkers() {
 }
 
 func (c *connection) Close() {
-	c.kicks.close()
 	for i := range c.queues {
+		c.stopListening(&c.queues[i])
 		c.queues[i].kick.close()
 		c.queues[i].call.close()
 	}
+	c.kicks.Close()
 	c.memory.Unmap()
 	c.records.Close()
 }

@@ -88,7 +88,7 @@ func (c *connection) setEventFD(m *protocol.Message) error {
 	case m.Kind == protocol.SetVringCall:
 		err = c.session.AwaitDescriptors(func() error { return q.call.set(m.FDs[0]) })
 	default:
-		err = c.session.AwaitDescriptors(func() error { return c.kicks.listen(&q.kick, m.FDs[0]) })
+		err = c.session.AwaitDescriptors(func() error { return c.listen(q, m.FDs[0]) })
 		if err == nil && q.ring == nil {
 			err = c.start(q)
 		}
@@ -97,6 +97,22 @@ func (c *connection) setEventFD(m *protocol.Message) error {
 		q.call.signal() // an earlier back end may have died between an answer and its interrupt
 	}
 	return err
+}
+
+// listen puts from in the place of a queue's kick.
+func (c *connection) listen(q *queue, from int) error {
+	c.stopListening(q)
+	if err := q.kick.set(from); err != nil {
+		return err
+	}
+	fd, _ := q.kick.fd()
+	return c.kicks.Add(fd)
+}
+
+func (c *connection) stopListening(q *queue) {
+	if fd, held := q.kick.fd(); held {
+		c.kicks.Remove(fd)
+	}
 }
 
 func (c *connection) start(q *queue) error {
@@ -123,7 +139,7 @@ func (c *connection) list(q *queue) {
 	c.unlist(q)
 	if q.ring != nil && !q.disabled {
 		c.serving = append(c.serving, q)
-		c.kicks.poke()
+		c.kicks.Ring()
 	}
 }
 

@@ -4,8 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"swarmboot/internal/disk/await"
 	"swarmboot/internal/disk/device"
 	"swarmboot/internal/disk/vhostuser/protocol"
+	"swarmboot/internal/platform/goruntime"
+	"swarmboot/internal/platform/pressure"
 )
 
 const (
@@ -13,6 +16,8 @@ const (
 	slowWeight = 4 << 10
 	// smallRead is cheaper to answer than to hand to another core, and too short to be worth an interrupt of its own.
 	smallRead = 16 << 10
+	// After briefRounds through its rings, a guest may keep its worker busy for any time, so the pool must do without that one.
+	briefRounds = 2
 )
 
 // fastPath is the state of a request that is answered as it is taken. A slow one gets a copy, since the next reuses it.
@@ -29,37 +34,41 @@ func (f *fastPath) interruptIsDue() bool {
 }
 
 // serveRings answers at once the reads whose bytes are at hand. It gives each request that may block a goroutine,
-// except one, for which it steps away.
-func (c *connection) serveRings() {
-	var slow []*request
-	for !c.ended() {
-		slow = c.takeAll(slow[:0])
-		if c.interruptOrHold() {
-			continue
+// except one, which it does itself once another worker can take over the rings.
+func (c *connection) serveRings(worker *await.Worker) {
+	for round := 0; !c.ended() && !c.watched.Swap(true); round++ {
+		if round == briefRounds {
+			worker.Leave()
 		}
-		if len(slow) == 0 {
-			if !c.askForKicks() {
-				c.kicks.wait()
-			}
-			continue
-		}
-		for _, r := range slow[1:] {
+		slow := c.takeAll()
+		held := c.interruptOrHold()
+		c.watched.Store(false) // before the last look, which finds whatever a worker that turned away was kicked for
+		more := held || c.askForKicks()
+		for _, r := range slow[min(1, len(slow)):] {
 			c.handOff(r)
 		}
-		c.kicks.take(0) // only a later one calls for another goroutine
-		if c.askForKicks() || c.session.HasQueuedWrites() {
+		switch {
+		case len(slow) == 0:
+		case more || c.session.HasQueuedWrites():
 			c.handOff(slow[0])
-			continue
+		default:
+			c.performOn(worker, slow[0])
 		}
-		c.kicks.StepAway()
-		done := c.perform(slow[0])
-		relieved := !c.kicks.ComeBack() // before the answer, which brings the next request
-		c.finish(slow[0], done)
-		if relieved {
+		if !more {
 			return
 		}
 	}
 }
+
+func (c *connection) performOn(worker *await.Worker, r *request) {
+	worker.Leave()
+	done := c.perform(r)
+	worker.Return() // before the answer, which brings the next request
+	c.finish(r, done)
+}
+
+// maySpin reports whether there is a processor to spare for watching the rings.
+func maySpin() bool { return goruntime.Dedicated() > 0 && !pressure.Contended() }
 
 // handOff has another goroutine do a request that may block.
 func (c *connection) handOff(r *request) {
@@ -128,8 +137,8 @@ func (c *connection) askForKicks() bool {
 	return c.anyWaiting()
 }
 
-// takeAll goes once through what waits in the rings, and appends the requests that it could not answer.
-func (c *connection) takeAll(slow []*request) []*request {
+// takeAll goes once through what waits in the rings, and returns the requests that it could not answer.
+func (c *connection) takeAll() (slow []*request) {
 	c.locked(func() error {
 		served := 0 // the queues up to the last that got a place
 		for i, q := range c.serving {
@@ -170,7 +179,7 @@ func (c *connection) interruptOrHold() (held bool) {
 		for _, q := range c.serving {
 			switch answers := q.ring.Unannounced(); {
 			case answers == 0:
-			case c.slow == 0 && c.kicks.maySpin() && q.batch.holds(answers, q.ring.Position(), time.Now()):
+			case c.slow == 0 && maySpin() && q.batch.holds(answers, q.ring.Position(), time.Now()):
 				held = true
 			default:
 				if err := q.interrupt(); err != nil {

@@ -71,7 +71,7 @@ func (c *connection) finish(r *request, o outcome) {
 	defer c.mu.Unlock()
 	if c.crowded {
 		c.crowded = false
-		c.kicks.poke()
+		c.kicks.Ring()
 	}
 	c.slow--
 	r.queue.slow--

@@ -34,7 +34,7 @@ func share(threads, disks int) {
 // Unseen is how many threads in all may wait unseen by Go's scheduler. It takes no lock.
 func Unseen() int { return int(unseen.Load()) }
 
-// Dedicated is how many threads may each wait for one connection, unseen by Go's scheduler.
+// Dedicated is how many threads may each spin for one connection. It is 0 on a host with more disks than that.
 // Unlike runtime.GOMAXPROCS it takes no lock, so it can be asked for every request.
 func Dedicated() int { return int(dedicated.Load()) }
 
@@ -42,7 +42,7 @@ func Dedicated() int { return int(dedicated.Load()) }
 // for one, unless GOMAXPROCS is set. A change stops all goroutines, so it must be rare.
 //
 // Half of the threads may wait for requests unseen by Go's scheduler. While there are cores for every guest and its server, that is one
-// for each disk. With more disks, none is dedicated to a connection, and their number follows the work alone.
+// for each disk. With more disks, none may spin for a connection, and their number follows the work alone.
 // journal/dense-hosts.md has the figures.
 type Processors struct {
 	most, cores int
