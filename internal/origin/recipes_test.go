@@ -5,20 +5,20 @@ import (
 	"context"
 	"slices"
 	"testing"
-	"time"
+	"testing/synctest"
 
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/publish"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
-	"swarmboot/internal/platform/longlock"
 	"swarmboot/internal/upload"
 	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 )
 
-const rebuildBytes = 40 << 20 // well above what is under way before a link shows as slow
+// rebuildBytes give each of the streams of an upload enough pieces for a file of ends, however it deals them.
+const rebuildBytes = 24 << 20
 
 // rebuilt changes one block in every piece, or nearly.
 func rebuilt(image []byte) []byte {
@@ -29,35 +29,14 @@ func rebuilt(image []byte) []byte {
 	return image
 }
 
-// inTurns has an upload's callers take turns, since on a slow link the upload's own locks would stop the clock.
-type inTurns struct {
-	*upload.Upload
-	adding, finding *longlock.Mutex
-}
-
-func (l inTurns) Add(name piece.Name, stored []byte, content store.Content) error {
-	l.adding.Lock()
-	defer l.adding.Unlock()
-	return l.Upload.Add(name, stored, content)
-}
-
-func (l inTurns) Find(contents ...store.Content) []store.Found {
-	l.finding.Lock()
-	defer l.finding.Unlock()
-	return l.Upload.Find(contents...)
-}
-
 // sendRebuild returns the bytes that went to the origins.
-func (r *rig) sendRebuild(ctx context.Context, client *originclient.Client, image []byte, slow bool, codec piece.Codec) (sent int64, err error) {
+func sendRebuild(ctx context.Context, client *originclient.Client, image []byte, slow bool, codec piece.Codec) (sent int64, err error) {
 	var u *upload.Upload
-	for _, s := range r.origins {
-		s.gate.slow.Store(slow)
-	}
 	_, err = publish.Run(ctx, publish.Config{Stream: bytes.NewReader(image), Name: "next", Codec: codec,
 		To: func(ctx context.Context) (_ publish.Destination, err error) {
-			u, err = upload.Start(ctx, client, upload.Options{Name: "next", RereadLater: true, Recipes: true})
-			time.Sleep(time.Millisecond) // until the origins have said whether they take recipes
-			return inTurns{u, new(longlock.Mutex), new(longlock.Mutex)}, err
+			u, err = upload.Start(ctx, client, upload.Options{Name: "next", RereadLater: true, Recipes: true, SlowLinks: slow})
+			synctest.Wait() // until the origins have said whether they take recipes
+			return u, err
 		}})
 	return u.Sent(), err
 }
@@ -82,7 +61,7 @@ func TestARebuildGoesAsRecipesOnlyWhereThatIsSafeAndPays(t *testing.T) {
 				ring := must.Get(r.ring.IssueTo(keys.Holder{Role: c.role, Prefix: c.prefix}))
 				client := must.Get(originclient.NewClient([]string{r.origins[0].addr, r.origins[1].addr}, ring, c.role))
 				defer client.Close()
-				sent := must.Get(r.sendRebuild(t.Context(), client, next, c.slow, 0))
+				sent := must.Get(sendRebuild(t.Context(), client, next, c.slow, 0))
 				if short := sent < int64(len(next))*3/4; short != c.short || !r.origins[0].has("next") || !r.origins[1].has("next") {
 					t.Errorf("%d bytes went for an image of %d", sent, len(next))
 				}
@@ -101,7 +80,7 @@ func TestNoRecipeNeedsADonorThatOneOriginLacks(t *testing.T) {
 			must.Pass(t, writer.Add(piece.Sum(stored), stored))
 		}
 		must.Pass(t, writer.Commit())
-		must.Get(r.sendRebuild(t.Context(), r.client(keys.Publisher), rebuilt(old), true, 0))
+		must.Get(sendRebuild(t.Context(), r.client(keys.Publisher), rebuilt(old), true, 0))
 		if !r.origins[1].has("next") {
 			t.Error("the other origin lacks the image")
 		}
@@ -118,7 +97,7 @@ func TestARecipeThatMisleadsBindsNoNameAndAsksForARepeat(t *testing.T) {
 		client := r.client(keys.Publisher)
 		_, _, err := uploadToAll(t.Context(), client, "old", old)
 		must.Pass(t, err)
-		_, err = r.sendRebuild(t.Context(), client, rebuilt(old), true, piece.LZ4)
+		_, err = sendRebuild(t.Context(), client, rebuilt(old), true, piece.LZ4)
 		wantError(t, err, store.ErrIncomplete)
 		_, _, err = uploadToAll(t.Context(), client, "next", old) // other bytes
 		must.Pass(t, err)

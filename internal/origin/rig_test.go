@@ -502,7 +502,6 @@ func (h *host) detachAll() { h.with(func() { h.vms = nil }) }
 // gate can freeze a listener's connections, as pausing a process does, or cut them after some bytes.
 type gate struct {
 	paused atomic.Bool
-	slow   atomic.Bool  // a connection that has carried pieces answers late, as behind a full link
 	budget atomic.Int64 // bytes until the next cut; 0 = never
 	// strandings counts the times that every connection was frozen for good, as a cut does to those that TCP has backed off on.
 	strandings atomic.Int64
@@ -531,7 +530,6 @@ type gatedConn struct {
 	gate   *gate
 	born   int64 // gate.strandings at its start
 	closed atomic.Bool
-	got    atomic.Int64 // bytes
 }
 
 func (c *gatedConn) wait() {
@@ -542,7 +540,6 @@ func (c *gatedConn) wait() {
 
 func (c *gatedConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	c.got.Add(int64(n))
 	c.wait()
 	if c.closed.Load() { // what the gate held back never arrives
 		return 0, net.ErrClosed
@@ -555,9 +552,6 @@ func (c *gatedConn) Read(p []byte) (int, error) {
 }
 
 func (c *gatedConn) Write(p []byte) (int, error) {
-	if c.gate.slow.Load() && c.got.Load() > 1<<20 {
-		time.Sleep(50 * time.Millisecond)
-	}
 	c.wait()
 	return c.Conn.Write(p)
 }

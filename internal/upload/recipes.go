@@ -33,7 +33,7 @@ type recipes struct {
 	usable atomic.Bool // every origin takes recipes from this program and key
 }
 
-func (u *transfer) allowRecipes() {
+func (u *transfer) allowRecipes(slowLinks bool) {
 	u.recipes = &recipes{widen: sync.OnceFunc(func() {
 		for range recipeOffers {
 			u.free <- &batch{}
@@ -48,6 +48,9 @@ func (u *transfer) allowRecipes() {
 			return none, err
 		})
 		u.recipes.usable.Store(err == nil)
+		if slowLinks {
+			u.recipes.noteSlow()
+		}
 	})
 }
 
@@ -56,12 +59,14 @@ func (r *recipes) watch() (done func() bool) {
 	if r == nil {
 		return func() bool { return false }
 	}
-	return time.AfterFunc(slowBatch, func() {
-		if r.usable.Load() {
-			r.credit.Store(recipeBatches)
-			r.widen()
-		}
-	}).Stop
+	return time.AfterFunc(slowBatch, r.noteSlow).Stop
+}
+
+func (r *recipes) noteSlow() {
+	if r.usable.Load() {
+		r.credit.Store(recipeBatches)
+		r.widen()
+	}
 }
 
 // shorten returns the batch with recipes in place of some of the chosen pieces. After any failure, the pieces go whole.

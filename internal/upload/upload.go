@@ -34,6 +34,8 @@ type Options struct {
 	// Recipes lets new pieces of the default codec leave out the blocks that the origins have, if RereadLater is in effect.
 	// If one does not give its piece, the upload fails in the same way.
 	Recipes bool
+	// SlowLinks begins with recipes, and does not wait until a batch has been slow. It is for tests, whose links have no speed.
+	SlowLinks bool
 	// Early binds the name before the pieces are sent, so guests boot during the upload. It is off by default, since their reads
 	// then wait for a publisher that has died. Turn it on if much of an image is new, or the link is slow. See journal/early-publish.md.
 	Early bool
@@ -87,7 +89,7 @@ func Start(ctx context.Context, client *originclient.Client, options Options) (*
 	}
 	unread := u.staged && !options.Early // which binds its name before the end
 	if unread && options.Recipes {
-		t.allowRecipes()
+		t.allowRecipes(options.SlowLinks)
 	}
 	u.finds = newFindQueue(func(contents []store.Content) []store.Found { return t.find(contents, unread) })
 	if options.Early {

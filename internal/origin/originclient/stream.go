@@ -12,15 +12,13 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/originapi"
-	"swarmboot/internal/platform/longlock"
 )
 
 // A Stream carries pieces to one origin. That origin decodes them, so the sender need only compare tallies.
 // A write fails only if the request has, and then Wait has the reason.
 type Stream struct {
 	*io.PipeWriter
-	writing longlock.Mutex
-	tally   atomic.Uint64 // of the pieces sent
+	tally atomic.Uint64 // of the pieces sent
 
 	ended chan struct{} // closed once the rest is set
 	heard uint64        // the origin's tally
@@ -52,13 +50,6 @@ func (c *Client) postPieces(ctx context.Context, origin, path string, body io.Re
 		return 0, c.unreachable(origin, err)
 	}
 	return tally, nil
-}
-
-// Write waits for its turn in a way that lets a test's clock move, which the pipe's own lock would not.
-func (s *Stream) Write(p []byte) (int, error) {
-	s.writing.Lock()
-	defer s.writing.Unlock()
-	return s.PipeWriter.Write(p)
 }
 
 // Count must be called for each piece that is written.
