@@ -13,7 +13,7 @@ func TestAStarvedFarmAddsNothingToItsOwnLoad(t *testing.T) {
 	t.Parallel()
 	const hosts = 60
 	load := func(wait time.Duration) (fromOrigins, fromHosts float64) {
-		s := newStorm(1, hosts, 20, true)
+		s := newStorm(hosts, 20, true)
 		for n := range hosts {
 			s.At(start, func() { s.Starve(n, wait, 4*time.Minute) })
 		}

@@ -30,8 +30,8 @@ type storm struct {
 	faulted map[int]bool
 }
 
-func newStorm(seed uint64, hosts, rackSize int, planned bool) *storm {
-	return newDeepStorm(seed, hosts, rackSize, planned, 1)
+func newStorm(hosts, rackSize int, planned bool) *storm {
+	return newDeepStorm(1, hosts, rackSize, planned, 1)
 }
 
 // newDeepStorm has guests that make so many reads at once, and think once for all of them.
@@ -154,7 +154,7 @@ func TestHealthyFarmTakesEachPieceOnce(t *testing.T) {
 func TestPieceEntersEachRackOnce(t *testing.T) {
 	t.Parallel()
 	const hosts, racks = 100, 10
-	result := newStorm(1, hosts, hosts/racks, false).check(t, 100*ms)
+	result := newStorm(hosts, hosts/racks, false).check(t, 100*ms)
 	entries := float64(result.FromOrigins+result.FromOtherRacks) / float64((common*racks+hosts*private)*pieceSize)
 	if entries > 1.3 || result.MostLinks > 2+80 { // the origins and its neighbours
 		t.Errorf("a piece entered a rack %.2f times, and a host had %d links", entries, result.MostLinks)
@@ -162,7 +162,7 @@ func TestPieceEntersEachRackOnce(t *testing.T) {
 }
 
 func TestFarmOfOneHost(t *testing.T) {
-	s := newStorm(1, 1, 1, true)
+	s := newStorm(1, 1, true)
 	s.checkOriginLoad(t, s.check(t, 100*ms), 1)
 }
 
@@ -219,7 +219,7 @@ func TestEveryBootEndsAfterAnyFaults(t *testing.T) {
 func TestSwarmServesWhatItHoldsWithoutOrigins(t *testing.T) {
 	t.Parallel()
 	const hosts, later = 40, 10 * time.Second
-	s := newStorm(1, hosts, 10, false)
+	s := newStorm(hosts, 10, false)
 	s.At(later, func() { s.Kill(hosts, false); s.Kill(hosts+1, false) })
 	next := common // on through the pieces that single guests have read
 	s.Boot(sim.Boot{Start: later + time.Second, Next: func() (sim.Read, bool) {

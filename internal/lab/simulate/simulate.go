@@ -43,7 +43,7 @@ type Farm struct {
 	CPURead     time.Duration `json:"cpu_read_ns" name:"cpu-read" default:"0s" help:"The same for each MB that a guest reads or writes."`
 }
 
-func (f Farm) check(w *workload.Workload) error {
+func (f Farm) check() error {
 	switch {
 	case f.RackSize < 1 || f.Training < 0 || f.Training > 100:
 		return errors.New("want at least 1 host in a rack, and 0 to 100 training boots")
@@ -72,7 +72,7 @@ type storm struct {
 
 // Run simulates the storm. The same arguments give the same result.
 func Run(ctx context.Context, w *workload.Workload, f Farm) (_ *Result, err error) {
-	if err := f.check(w); err != nil {
+	if err := f.check(); err != nil {
 		return nil, err
 	}
 	training, w := w.Training(f.Training)

@@ -63,3 +63,18 @@ func TestAFarmWithoutLinksIsRefused(t *testing.T) {
 		t.Error("it was accepted")
 	}
 }
+
+func TestAGuestWithMoreReadsInFlightBootsSooner(t *testing.T) {
+	blind := small
+	blind.Training = 0
+	deep := workload.Small(12)
+	deep.Depth = 16
+	w, err := workload.New(deep)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r, err := Run(t.Context(), w, blind)
+	if shallow := mustRun(t, blind).SlowestBoot; err != nil || r.Unfinished > 0 || r.SlowestBoot >= shallow {
+		t.Errorf("got %+v, %v; with one read in flight, it takes %.3f s", r, err, shallow)
+	}
+}

@@ -14,7 +14,7 @@ func TestScoutsLeaveTheSiteInEachRoundAndComeToEveryHost(t *testing.T) {
 		members = append(members, Member{Addr: fmt.Sprint(site, "-", n), Site: site, Rack: fmt.Sprint(n % 6), Down: n%3 == 2})
 	}
 	view, seen := New(members).View("site0-0"), map[string]bool{}
-	for round := range len(members) {
+	for round := range members {
 		scouts := view.Scouts(round, 7)
 		if !slices.ContainsFunc(scouts, func(addr string) bool { return !strings.HasPrefix(addr, "site0") }) {
 			t.Errorf("round %d stays at the site: %v", round, scouts)

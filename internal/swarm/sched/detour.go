@@ -44,7 +44,7 @@ func (s *Scheduler) ownWay() (best way) {
 		if p.origin {
 			through.heardAt = p.lastHeard
 		}
-		if !s.isGateway(p, noWay) && !(p.origin && s.trusted(p)) {
+		if !s.isGateway(p, noWay) && (!p.origin || !s.trusted(p)) {
 			continue
 		}
 		if best.hops == 0 || through.hops < best.hops || through.hops == best.hops && through.heardAt > best.heardAt {
@@ -131,7 +131,8 @@ func (s *Scheduler) pong(c Client, ping *wire.Message) {
 // they may have found a way meanwhile. Rounds grow rarer, because the origins may simply be down. It returns when the next one is due.
 func (s *Scheduler) scout() time.Duration {
 	sc := &s.scouting
-	if s.reviewWay(); sc.hops != noWay || len(s.peers.origins) == 0 {
+	s.reviewWay()
+	if sc.hops != noWay || len(s.peers.origins) == 0 {
 		return -never
 	}
 	longest := keepAlive
