@@ -32,6 +32,10 @@ So the scan uses 71 to 78% of the link, its start included, and **the neighbour'
 At 1 Gb/s the scan took 2.0, 2.1 and 2.3 s, or 61 to 70%. At 2 Gb/s it took 1.7, 1.8 and 2.0 s, or 35 to 40%, and fetched 6 to 8% in vain.
 There the four cores are a limit too: the same scan with no delay took from 0.9 to 3 s.
 
+On 32 quiet cores and 2 Gb/s, f86c6cd1 took 1.72, 1.67 and 1.63 s, or 42%. A scan of 2,000 MiB took 7.3, 6.2 and 6.0 s, or 47 to 58%, so **the target of 70% is
+missed at that rate**. The guest's one read at a time is near its own limit there: with no delay, 400 MiB took 1.18, 1.12 and 1.14 s, which is 60% of the link.
+7247799c took 1.48, 1.00 and 1.04 s for that.
+
 The run of 9.5 s was not explained. Three farms at once on those cores took 7.0 to 8.5 s: waits for a processor look like a queue of 3 ms, and the windows aim for 2.
 The design that lost took 4.6 to 5.6 s there. It was left out, since a neighbour's reads come before a scan.
 
@@ -49,3 +53,13 @@ storm was slowed 12.5 times, so that it keeps its proportions and needs few proc
 
 The ratio is then 1.16, and ten far hosts cost no more than ten near ones. About half of it is the far site's use of the origins' link.
 Serving near hosts first would win that back, and lengthen the far hosts' boots, which decide the whole wait. So nothing was changed.
+
+The full storms on 32 cores vary with the processors that the machine's own host withholds. These are the slowest near boots:
+
+| Storm | Seconds | Seconds for which the cores waited for their host |
+|---|---|---|
+| Even, 20 hosts; 40 hosts (f86c6cd1) | 10.4; 10.7 | 5; 8 |
+| `sites` (f86c6cd1) | 16.3; on another machine 14.2 and 10.7 | 47; 96 and 8 |
+| `sites` (7247799c), on that other machine | 11.0 | 28 |
+
+Only the last run of f86c6cd1 would meet the target of 1.2, and its even farm ran on another machine. So the target is **not shown to be met**.
