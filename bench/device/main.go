@@ -77,7 +77,9 @@ func serve() (err error) {
 	d.size = uint64(info.Size())
 	server, err := fs.Mount(flag.Arg(1), root, &fs.Options{
 		MountOptions: fuse.MountOptions{DirectMount: true, MaxWrite: 1 << 20, MaxBackground: 256, ExtraCapabilities: fuse.CAP_ASYNC_DIO},
-		OnAdd:        func(ctx context.Context) { root.AddChild("disk", root.NewPersistentInode(ctx, d, fs.StableAttr{}), false) },
+		OnAdd: func(ctx context.Context) {
+			root.AddChild("disk", root.NewPersistentInode(ctx, d, fs.StableAttr{}), false)
+		},
 	})
 	if err == nil {
 		server.Wait()

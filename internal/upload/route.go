@@ -52,7 +52,8 @@ func (r *route) passed(bytes int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	warming := r.left > lapBytes
-	if r.left -= bytes; warming {
+	r.left -= bytes
+	if warming {
 		if r.left <= lapBytes {
 			r.beginLap()
 		}

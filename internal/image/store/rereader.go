@@ -78,7 +78,8 @@ func (r *rereader) enrol(p *Proof) (leave func()) {
 	return sync.OnceFunc(func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		if r.enrolled[p]--; r.enrolled[p] == 0 {
+		r.enrolled[p]--
+		if r.enrolled[p] == 0 {
 			delete(r.enrolled, p)
 		}
 	})
@@ -255,7 +256,8 @@ func (r *rereader) credit(p *Proof, rows rowSet) {
 func (s rowSet) remove(other rowSet) {
 	for pack, rows := range other {
 		if own := s[pack]; own != nil {
-			if own.AndNot(rows); own.IsEmpty() {
+			own.AndNot(rows)
+			if own.IsEmpty() {
 				delete(s, pack)
 			}
 		}

@@ -43,10 +43,10 @@ type Ready struct {
 // LeaseParameter names the lease in the query of a request.
 const LeaseParameter = "lease"
 
-// CommitParameter, in the query of PathLease, says that the upload is no release.
+// CommitParameter says, in the query of PathLease, that the upload is no release.
 const CommitParameter = "commit"
 
-// DealtParameter, in the query of PathReadAhead, says that a Ready with Dealt will follow.
+// DealtParameter says, in the query of PathReadAhead, that a Ready with Dealt will follow.
 const DealtParameter = "dealt"
 
 // LeaseOf returns the ID of the lease that a request belongs to. An origin with two addresses gives an upload two.

@@ -81,7 +81,10 @@ func (g *Guests) Yield(ctx context.Context, urgent bool) {
 	}
 	g.yielding.Lock()
 	defer g.yielding.Unlock()
-	for began := time.Now(); time.Since(began) < longestYield && hurts() && retry.Sleep(ctx, yieldStep); {
+	for began := time.Now(); time.Since(began) < longestYield; {
+		if !hurts() || !retry.Sleep(ctx, yieldStep) {
+			return
+		}
 	}
 }
 

@@ -75,9 +75,10 @@ func (r *Replica) fetchFromHosts(ctx context.Context, image store.Record) bool {
 					r.config.Log.Warn("cannot keep the pieces that hosts have supplied", "image", image.Name, "err", err)
 				})
 				return false
-			} else if found += count; count == 0 {
+			} else if count == 0 {
 				break
 			}
+			found += count
 		}
 	}
 	return false

@@ -125,7 +125,8 @@ func (s *search) wants(name piece.Name) bool {
 func (s *search) take(name piece.Name, stored []byte) error {
 	s.mu.Lock()
 	wanted := s.wanted[name]
-	if delete(s.wanted, name); len(s.wanted) == 0 {
+	delete(s.wanted, name)
+	if len(s.wanted) == 0 {
 		s.end()
 	}
 	s.mu.Unlock()
