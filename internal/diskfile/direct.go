@@ -31,7 +31,8 @@ func (d *directWrites) begin(id uint64, s span) (ready bool) {
 		d.underWay = map[uint64]span{}
 	}
 	d.underWay[id] = s
-	if ready = d.writingBack.TryLock(); ready {
+	ready = d.writingBack.TryLock()
+	if ready {
 		d.writingBack.Unlock()
 	}
 	return ready

@@ -100,7 +100,8 @@ func (l *troubleLog) watch(node nodeapi.Client, id string) (stop func()) {
 	both.Go(func() {
 		for missed := 0; retry.Sleep(ctx, lookEvery); {
 			l.listen(ctx, id, func(answered bool) {
-				if missed++; answered {
+				missed++
+				if answered {
 					missed = 0
 				} else if missed == missedLooks {
 					l.tell(nodeapi.Trouble{Kind: nodeapi.Stall, Message: "the node has not answered for over 2 s"})

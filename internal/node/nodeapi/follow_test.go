@@ -34,7 +34,8 @@ func TestAFollowerHearsOfEachChangeAndOfTheNodesEnd(t *testing.T) {
 		node.disk.Store(next)
 		for got := first; (got == nil) != (next == nil) || got != nil && got.ID != next.ID; {
 			var open bool
-			if got, open = <-news; !open {
+			got, open = <-news
+			if !open {
 				t.Fatalf("the news ended before %+v", next)
 			}
 		}
