@@ -18,6 +18,7 @@ func TestAStripeEntersEachRackOfAnEmptySiteThroughOneHost(t *testing.T) {
 			f := newFarm(t)
 			origin := f.origin(f.honest)
 			hosts := f.hosts(8, 0)
+			f.members = slices.Clone(f.members) // the hosts keep the first roster
 			for i := range f.members {
 				f.members[i].Stock = stock
 			}
