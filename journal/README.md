@@ -214,6 +214,7 @@ Entries from before 0.7.0 name scripts in `test/known`. Those are now in `test/s
 | [bootable-then-safe](bootable-then-safe.md) | A name is bound before the origins reread what it reuses, and its tags move afterwards. | Yes. |
 | [early-publish](early-publish.md) | With `--early`, pieces wait in a spool on the publisher's disk, and origins pull what guests ask for. | Yes. |
 | [reading-the-change](reading-the-change.md) | An overlay or a reflink copy is read only around its changes, until its cuts meet those of its base. | Yes. |
+| [the-piece-table-on-disk](the-piece-table-on-disk.md) | The piece table is sorted runs in files, each section of an index has a set of rows, and `gc` marks beside publishes. | Yes. |
 | [reading-images](reading-images.md) | Swarmboot reads qcow2 itself, and refuses input that is ambiguous, in use or unproven. | Yes. |
 | [sources-apart](sources-apart.md) | Opening and proving a source is one package, and cutting it is another. | Yes. |
 | [sources](sources.md) | `publish` unpacks files and pulls container disks, and `xz` is an outside program. | Yes. [judging-sources](judging-sources.md) changed the rules for bombs and ambiguous files. |
