@@ -1,8 +1,10 @@
 #!/usr/bin/env bash
 # X27: B5, R3. Nothing fails and no link has a limit, but four hosts and their origin share one processor with 200 busy loops.
-# The daemons have the priority of their packaged units. The result says for how many late reads the kernel's count of the node's waits for a processor covers the excess.
+# The daemons have the priority of their packaged units, and a read is still late now and then if the other cores are busy too.
+# The result says for how many late reads the kernel's count of the node's waits for a processor covers the excess.
 # CONTROL=1 leaves the trigger out.
-# Timed.
+# Open bug.
+# Shows only sometimes.
 # Runs alone.
 . "${LIB:?}/preamble.bash"
 in_python reads.py <<'PY'
