@@ -41,7 +41,7 @@ func TestAFollowerHearsOfEachChangeAndOfTheNodesEnd(t *testing.T) {
 		}
 	}
 	must.Pass(t, server.Close())
-	for range news { //nolint:revive // it must end
+	for range news { // it must end
 	}
 	if first.ID != "first" {
 		t.Error("later news has changed the first")
