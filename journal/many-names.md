@@ -55,6 +55,9 @@ pack, and were not measured again.
 | `tag`, s | 0.03 | 0.14 | 0.17 | 0.05, 0.06 | |
 | Peak memory, with `gc --keep-last 100`, MiB | 62, 64 | 633 | 741 | 53, 54 | |
 
+With 5,000 names, in three alternating runs beside other tests, an idle origin took 3.5, 4.1 and 3.6% of a core against 0.6.0's 37, 38
+and 41%. The median publish took 0.54, 0.16 and 0.14 s against 1.63, 1.31 and 1.39.
+
 **The idle target, 2% of a core, is missed on this machine, also with 500 names.** Most of what is left does not come from the names: half is
 the Go runtime's waking and sleeping, 700 times a second, for the log's 20 ticks and 10 heartbeats and their requests. Slower ticks would
 change how soon a dead leader is noticed, and were not tried. The rest of the growth is the comparing of 1,000 packs a second with their
@@ -82,8 +85,9 @@ after 5 s goes by what it has. It makes the samples of the newest eight releases
 I first left out a memory of each leaf's sampled pieces, as not worth its code. The year showed that wrong: sampling 4,400 releases after
 an upgrade would have taken over ten minutes of a core. With it, a sample costs the leaves that a release changes.
 
-Beside 20 releases of 80 GB the median publish of 1 MiB took 0.13 s, and beside 2,000 it took 0.18 s. During the first start on the
-2,000, in which both origins read every index on the same four cores, it took 0.7 to 1.0 s.
+In three runs, the median publish of 1 MiB beside 20 releases of 80 GB took 0.13, 0.18 and 0.13 s, and beside 2,000 it took 0.18, 0.17
+and 0.14. For the two minutes of a first start on the 2,000, in which both origins read every index on the same four cores, it took
+0.7 to 1.0 s. 0.6.0 was run only beside 20 and 40, where its first publish took 3.8 and 5.7 s, and the median 0.35 and 0.60.
 
 The price is that only the newest 8,192 releases can become a parent, and that an older release cannot until it has been sampled.
 
