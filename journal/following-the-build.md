@@ -37,6 +37,8 @@ These are seconds from the builder's end until bootable, in three alternating ru
 
 By itself that is 0.16 to 0.23. **The target of 0.25 for 16 GiB is not measured:** the idle machine lacked `qemu-img`. Its floor is one reading with XXH3, which should be under a second on 8 cores.
 
+With no limit on the links, `gen:3GiB` from `qemu-img convert -r 400M` was bootable after 0.26, 0.95 and 0.66 s, against 2.47, 1.81 and 2.25 for 7247799c. That is 0.29 by the medians, on cores that were very crowded.
+
 Following costs processor time. Beside `mke2fs`, which fills many block groups at once, a profile gave the publisher about 2.7 CPU-s, against 0.9 for a publish afterwards. The draft also takes
 an estimated 200 bytes of memory for each piece.
 
