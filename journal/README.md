@@ -215,6 +215,9 @@ Entries from before 0.7.0 name scripts in `test/known`. Those are now in `test/s
 | [following-the-build](following-the-build.md) | A draft sends an unfinished file's pieces, and the finished file is read and proven as ever. | Yes. |
 | [fewer-bytes](fewer-bytes.md) | ext4's directories are cut apart, and slow links carry recipes that refer to old blocks. | Yes, though `landing` misses its target. |
 | [bootable-then-safe](bootable-then-safe.md) | A name is bound before the origins reread what it reuses, and its tags move afterwards. | Yes. |
+| [rereading](rereading.md) | One reading of reused pieces serves every publish. Origins share a release's, and it yields to guests by their latency. | Yes. Hosts' reading of their shares was built and taken out. |
+| [relay-or-direct](relay-or-direct.md) | An upload times both ways, and has origins relay its pieces only if that is quicker. | Yes. |
+| [mending-from-hosts](mending-from-hosts.md) | An origin fetches from the hosts what no origin has. | Yes. |
 | [early-publish](early-publish.md) | With `--early`, pieces wait in a spool on the publisher's disk, and origins pull what guests ask for. | Yes. |
 | [reading-the-change](reading-the-change.md) | An overlay or a reflink copy is read only around its changes, until its cuts meet those of its base. | Yes. |
 | [the-piece-table-on-disk](the-piece-table-on-disk.md) | The piece table is sorted runs in files, each section of an index has a set of rows, and `gc` marks beside publishes. | Yes. |

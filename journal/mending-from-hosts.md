@@ -12,7 +12,7 @@ When no other origin supplies what an image lacks, the origin asks the hosts (89
 |---|---|
 | Announce the lost pieces, and have hosts upload them | It needs new messages, a way for hosts to write to a store, and something that keeps 1,000 hosts from all sending one piece |
 | Ask only each piece's delegates | It misses what guests have read and what hosts have prefetched, and shares move when hosts come and go |
-| **Ask every host for what it holds, rack by rack** | Chosen. It is the request that hosts make of each other, so hosts of 0.6.0 should answer it too, which was not tested |
+| **Ask every host for what it holds, rack by rack** | Chosen. It is the request that hosts make of each other, so hosts of 0.6.0 answer it too, as one trial showed |
 
 The costs are bounded for the case in which nobody has the pieces, which recurs once a minute for as long as the image is damaged. A host is left after 512 refusals in a row or 2 s of silence, 32 are asked at once, and a piece that
 none had is not sought again for 10 s. So a search of 1,000 hosts makes at most about half a million requests of 52 bytes. It was not run on more than ten hosts, and nothing was timed.
@@ -21,5 +21,5 @@ A publish that meets such rot now waits for that search before it reads its sour
 
 ## What it changed in the tests
 
-Five tests needed a piece to stay lost while a host held it. One failed because the origin had mended the index's root from the host, and so called its store readable again. They now keep the origins from the hosts, and check what they did before.
+Five tests needed a piece to stay lost while a host could hold it. One failed because the origin had mended the index's root from the host, and so called its store readable again. They now keep the origins from the hosts, and check what they did before.
 `TestOriginsMendFromHostsWhatAllOfThemHaveLost` is the new case.

@@ -57,7 +57,7 @@ All are on four cores of a busy machine unless they say otherwise, in turns with
 | The reads a second that they got | 1,588, 1,593, 1,557 | 1,558, 1,438, 1,395 | |
 | Their worst read, in ms | 75, 42, 67 | 36, 48, 45 | |
 
-Ten more runs beside the guests took 1.24 to 1.70 s, with a median of 1.47, over idle ones of 0.98 to 1.08. The slow ones came when the machine was busiest, and the guests then got as few as 1,044 reads a second. So that target is met only narrowly.
+Ten other runs beside the guests took 1.24 to 1.70 s, with a median of 1.47, over idle ones of 0.98 to 1.08. The slow ones came when the machine was busiest, and the guests then got as few as 1,044 reads a second. So that target is met only narrowly.
 
 **On a disk made of nbdkit and nbdfuse it is missed.** There, on 32 cores, the release took 7.2, 4.5 and 8.3 s beside the guests, against 1.5, 1.3 and 1.5 when idle, and 7247799c took 20.3, 20.5 and 20.2. The guests' worst read was 158 ms.
 That disk gives 650 MB/s over its one connection, and gave the guests only 1,036 to 1,223 reads a second even beside 0.6.0's floor. So it is probably near its limit with the guests alone, and the rereading then rightly yields. We did not measure that limit.
@@ -78,7 +78,7 @@ With two disks, 0.5 is the roofline itself. A raw file's pieces become known in 
 
 ### The bookkeeping
 
-These gains are shared with [the store's notes of what an index uses](README.md), which the proof now calls once.
+These gains are shared with [the store's notes of what an index uses](the-piece-table-on-disk.md), which the proof now calls once.
 
 | | 7247799c | Now |
 |---|---|---|
@@ -96,7 +96,8 @@ each piece's delegate in one rack. Each host read those pieces from its cache, a
 
 | Seconds | Origins alone | With hosts | With hosts, of which one did not answer |
 |---|---|---|---|
-VOUCHROWS
+| Bootable | 4.87, 5.14 | 1.20, 1.22, 1.83 | 4.23 |
+| Safe | 9.30, 9.59 | 9.49, 9.74, 9.87 | 11.63 |
 
 - **It is the only design that beats the disks.** With 400 hosts, each would read 68 MB of an image of 80 GB.
 - **Half of the hosts gain nothing.** Shares are dealt by hash, so what they leave is scattered, and the origins read through the gaps. Misses must go to another rack, which the prototype did only if there was one.
@@ -120,3 +121,6 @@ The first arrangement of three origins had them start at 0, the end and the midd
 
 `TestNoNameIsSpentOverRot` in the history check rots pieces where each origin begins and ends. It holds the publish up, runs `gc` and `backup`, and kills the publisher and origins. With origins planted that each leave the reading to the other, it reports the spent name.
 `TestRotSpendsNoNameWhileOnlyOneOriginIsUpgraded` does the like with one origin of 0.6.0.
+
+The planted case failed once on crowded cores, and its message was lost. It then passed 37 times, so the cause is not known. The rotten piece was really reused with each of 40 seeds. Two other readings could have found the rot that the bug must
+miss: the making of recipes, and the proof's slow path after any loss. The planted build now has neither.

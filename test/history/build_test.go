@@ -60,7 +60,9 @@ var (
 			`func (s *State) lookUpToBind(word string) (store.Record, error) { if planted == "reuse-name" { return store.Record{}, store.ErrNotFound }`},
 		{"internal/origin/resolve.go", ") resolve(", ") unplantedResolve("},
 		{"internal/origin/replica/prove.go", "lacking, err := list(ctx, image)", `if piece.Plant == "skip-reread" { return nil }; lacking, err := list(ctx, image)`},
-		{"internal/image/store/proof.go", "for allSound = true; ; {", `if d.dealt && piece.Plant == "leave-to-other" { return true, nil }; for allSound = true; ; {`},
+		{"internal/image/store/proof.go", "losses := s.losses.Load()", `if d.dealt && piece.Plant == "leave-to-other" { return nil, nil }; losses := s.losses.Load()`},
+		// On a busy machine an upload asks for recipes, whose making could find the rot that this bug must miss.
+		{"internal/origin/ingest/recipes.go", "len(blocks) == 0 ||", `len(blocks) == 0 || planted == "leave-to-other" ||`},
 		{"internal/origin/ingest/upload.go", "list := lease.Proof.DamagedOld", `serve.PlantedDelay(u.config.Dir, "rereading"); list := lease.Proof.DamagedOld`},
 		{"internal/origin/ingest/unread.go", "ReadWhole(record store.Record) error {", `ReadWhole(record store.Record) error { if planted == "skip-reread" { return nil }`},
 		{"internal/origin/ingest/finish.go", "u.shelveWithHelp(record); err != nil", `u.shelveWithHelp(record); err != nil && planted != "skip-reread"`},
