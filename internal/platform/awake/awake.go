@@ -8,43 +8,63 @@ import (
 	"io"
 	"log/slog"
 	"os"
-	"path/filepath"
-	"runtime"
 	"strings"
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"swarmboot/internal/platform/retry"
 )
 
-// The limit keeps every processor of the machine awake, so its cost grows with the machine, and its gain with the requests.
-// A small machine is held from 500 requests a second, below which wake-ups take under a twentieth of the guests' time.
-// Each further processor needs as many again. See journal/round-trips.md.
+// The limit keeps every idle processor of the machine awake, so its cost grows with them, and its gain with the requests.
+// With few of them it is held from 500 requests a second, below which wake-ups take under a twentieth of the guests' time.
+// Each further one needs as many again. See journal/round-trips.md.
 // The period is also the longest that processors stay awake for nothing.
-const smallMachine, requestsPerProcessor, period = 8, 50, 100 * time.Millisecond
+const fewIdle, busyRequests, period = 8, 50, 100 * time.Millisecond
 
 // SleepInhibitor holds idle processors out of deep sleep while requests come fast. The kernel does the waiting, in its idle loop,
 // so no task loses time to it. Nothing runs while no requests come.
 type SleepInhibitor struct {
-	busyRequests int64         // in a period
-	requests     atomic.Int64  // in this period
-	enough       chan struct{} // has a token once they have reached busyRequests
+	idle     func() int
+	requests atomic.Int64  // in this period
+	enough   chan struct{} // has a token once they have reached busyRequests
 }
 
-// New returns an inhibitor that does nothing until Run.
-func New(processors int) *SleepInhibitor {
-	return &SleepInhibitor{busyRequests: int64(1+max(0, processors-smallMachine)) * requestsPerProcessor, enough: make(chan struct{}, 1)}
+// New returns an inhibitor that does nothing until Run. Only that calls idle, which counts the machine's idle processors.
+func New(idle func() int) *SleepInhibitor {
+	return &SleepInhibitor{idle: idle, enough: make(chan struct{}, 1)}
 }
 
-// Processors counts those that the limit affects, which include any that this process may not use.
-func Processors() int {
-	all, _ := filepath.Glob("/sys/devices/system/cpu/cpu[0-9]*/cpuidle") // the pattern is sound
-	return max(len(all), runtime.NumCPU())
+// IdleProcessors returns a call that says how many have lately been idle. It says 0 if the kernel does not tell.
+func IdleProcessors() func() int {
+	idle, at, latest := 0.0, time.Time{}, 0
+	count := func() int {
+		if time.Since(at) < period { // the kernel counts in ticks of 10 ms
+			return latest
+		}
+		proc, err := procfs.NewDefaultFS()
+		if err != nil {
+			return 0
+		}
+		stat, _ := proc.Stat() // a failure leaves it zero
+		was, since := idle, at
+		idle, at = stat.CPUTotal.Idle+stat.CPUTotal.Iowait, time.Now()
+		latest = int(max(0, idle-was) / at.Sub(since).Seconds())
+		return latest
+	}
+	count()
+	return count
+}
+
+// pays reports whether so many requests in a period are worth what the limit now costs.
+func (s *SleepInhibitor) pays(requests int64) bool {
+	return requests >= busyRequests && requests >= int64(1+s.idle()-fewIdle)*busyRequests
 }
 
 // Count notes one request. It never blocks.
 func (s *SleepInhibitor) Count() {
-	if s.requests.Add(1) == s.busyRequests {
+	if s.requests.Add(1) == busyRequests {
 		select {
 		case s.enough <- struct{}{}:
 		default:
@@ -66,6 +86,10 @@ func (s *SleepInhibitor) Run(ctx context.Context, hold func() (io.Closer, error)
 		if time.Since(since) > period || starved() {
 			continue
 		}
+		// With many idle processors, the rest of the period must show how fast the requests really come.
+		if !s.pays(busyRequests) && (!retry.Sleep(ctx, period-time.Since(since)) || !s.pays(s.requests.Load())) {
+			continue
+		}
 		held, err := hold()
 		if err != nil {
 			log.Info("cannot keep idle processors awake, so guests' requests take longer", "err", err)
@@ -73,7 +97,7 @@ func (s *SleepInhibitor) Run(ctx context.Context, hold func() (io.Closer, error)
 		}
 		for busy := true; busy; {
 			s.requests.Store(0)
-			busy = retry.Sleep(ctx, period) && s.requests.Load() >= s.busyRequests && !starved()
+			busy = retry.Sleep(ctx, period) && s.pays(s.requests.Load()) && !starved()
 		}
 		held.Close()
 		select {

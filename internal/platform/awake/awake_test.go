@@ -23,6 +23,8 @@ type machine struct {
 	refusal       error
 }
 
+func idle(processors int) func() int { return func() int { return processors } }
+
 func (m *machine) Close() error {
 	m.held.Store(false)
 	return nil
@@ -48,7 +50,7 @@ func (m *machine) after(perSecond int, while time.Duration) bool {
 func TestProcessorsAreHeldOnlyWhileRequestsComeFastAndTheNodeIsNotStarved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
-		m := &machine{SleepInhibitor: New(smallMachine)}
+		m := &machine{SleepInhibitor: New(idle(fewIdle))}
 		go m.run(ctx)
 		for _, step := range []struct {
 			what      string
@@ -80,9 +82,9 @@ func TestProcessorsAreHeldOnlyWhileRequestsComeFastAndTheNodeIsNotStarved(t *tes
 	})
 }
 
-func TestALargeMachineIsHeldOnlyForManyGuests(t *testing.T) {
+func TestManyIdleProcessorsAreHeldOnlyForManyGuests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		m := &machine{SleepInhibitor: New(32)}
+		m := &machine{SleepInhibitor: New(idle(32))}
 		go m.run(t.Context())
 		if m.after(10_000, time.Second); m.holds.Load() != 0 {
 			t.Fatal("one guest kept 32 processors awake")
@@ -95,7 +97,7 @@ func TestALargeMachineIsHeldOnlyForManyGuests(t *testing.T) {
 
 func TestARefusalIsFinalAndBlocksNoRequest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		m := &machine{SleepInhibitor: New(1), refusal: os.ErrPermission}
+		m := &machine{SleepInhibitor: New(idle(1)), refusal: os.ErrPermission}
 		go m.run(t.Context())
 		if m.after(3000, time.Second) || m.holds.Load() != 1 {
 			t.Fatalf("asked %d times, want once", m.holds.Load())
