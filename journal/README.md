@@ -110,7 +110,8 @@ Entries from before 0.7.0 name scripts in `test/known`. Those are now in `test/s
 | [queued-requests](queued-requests.md) | Queued small reads are decoded on all cores, and queued writes share a goroutine and a receipt. | Yes. |
 | [vhost-user](vhost-user.md) | Each disk is also served over vhost-user-blk, straight from the guest's memory. | Yes. |
 | [longer-queues](longer-queues.md) | A queue that is longer than QEMU announced gets a spare record, and tests run with two releases of QEMU. | Yes. |
-| [awake](awake.md) | A busy node keeps idle processors out of deep sleep, and does not poll. | Yes, and [warm-storm](warm-storm.md) extends it to busy machines. |
+| [awake](awake.md) | A busy node keeps idle processors out of deep sleep, and does not poll. | Yes, and [warm-storm](warm-storm.md) extends it to busy machines. [round-trips](round-trips.md) narrows it. |
+| [round-trips](round-trips.md) | A request's time goes in crossing cores. Processors stay awake only if few are idle, a host steers once, and vhost-user-blk uses the pool. | Yes, though the aims were missed. |
 | [cpu](cpu.md) | Where 0.1.0's processor time went, and why zstd stays the default. | The codec does. [resident-pieces](resident-pieces.md) replaced the data path. |
 
 | A design that lost | Why | Entry | Commit |
@@ -121,6 +122,8 @@ Entries from before 0.7.0 name scripts in `test/known`. Those are now in `test/s
 | Further designs for dense hosts, less memory and a cheaper attach | None gained enough for its cost. | [dense-hosts](dense-hosts.md) | 3d48d7a |
 | Reusing the memory of pieces that only one guest reads | It saved a fifth of the memory, but boots were no faster. | [dense-hosts](dense-hosts.md) | 191f4cc |
 | More workers, or several pools of them | They gained nothing. | [worker-pool](worker-pool.md) | d2498ad |
+| Only as many workers as are busy | Boots were later, for no less processor time. | [round-trips](round-trips.md) | 67665ea9 |
+| Replying from the idle class | Reads were no quicker. | [round-trips](round-trips.md) | 3a1dbfb1 |
 | Polling an NBD socket | Keeping processors awake saves more wake-ups, for less processor time. | [awake](awake.md) | e8a0ccb |
 | Polling a guest's vhost-user rings | It helps only where processors cannot be kept awake, at six times the processor time. | [vhost-user](vhost-user.md) | 2633c67 |
 
@@ -151,9 +154,10 @@ Entries from before 0.7.0 name scripts in `test/known`. Those are now in `test/s
 
 | Entry | The design that it chose | Does it stand? |
 |---|---|---|
-| [overlay](overlay.md) | A guest's writes go to a log with a checkpoint, and not to qcow2. | Yes. |
+| [overlay](overlay.md) | A guest's writes go to a log with a checkpoint, and not to qcow2. | Yes, but [one-sync](one-sync.md) replaced its zeros ahead of the log. |
 | [overlay-bounds](overlay-bounds.md) | An overlay's map, descriptors and stalls are bounded, and lost data is noticed. | Yes. [full-host](full-host.md) adds a bound on space. |
-| [flushes](flushes.md) | The device starts on a write that looks like a journal's commit, before its flush arrives. | Yes. |
+| [flushes](flushes.md) | The device starts on a write that looks like a journal's commit, before its flush arrives. | No. [one-sync](one-sync.md) replaced it. |
+| [one-sync](one-sync.md) | A small flush syncs one copy, in sectors that each have a checksum. Sharing a sync among disks gained nothing. | Yes. |
 | [unsynced-disks](unsynced-disks.md) | A disk that cannot outlive its job is not synced. | No. [every-disk-is-synced](every-disk-is-synced.md) overturned it. |
 | [every-disk-is-synced](every-disk-is-synced.md) | Every flush reaches the device, and disks that earlier releases left unsynced keep their mark. | Yes. |
 | [full-host](full-host.md) | An overlay grows only while it is at most eight times the free space. | Yes. |
