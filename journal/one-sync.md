@@ -67,7 +67,8 @@ Through a node, fio wrote with `--fsync=1` at depth 1, by turns with 7247799c on
 | 128 KiB | 770, 1,049, 1,151; 1,295, 1,057, 561 | 842, 829, 675; 1,017, 889, 864 |
 
 In the first sitting the new node kept no processors awake. **Flushes of 128 KiB are about a fifth slower by the medians, and that is open.** The WAL takes only seven of them before the log is synced.
-A lower bound for a small flush, or a larger WAL, was not tried.
+Five more runs gave 0.75 of 7247799c's rate. Sending such flushes past the WAL gave 0.68, since the log no longer has zeros ahead. A larger WAL, or zeros for that case alone, was not tried.
+In those two sittings, unflushed writes of 128 KiB at depth 16 ran at 0.77 and 0.94 of 7247799c's rate. They never reach the WAL, and the cause was not found.
 
 **A boot under plain `run` is not shown to be as quick as in 0.6.0,** and hardly can be, since it still waits about 0.3 s for a device that 0.6.0 skipped. The one comparison, by `bench/jobs.sh`, ran on a VM whose host withheld
 1,100 CPU-s in two minutes. Two jobs took 7.4 and 5.5 s against 5.4 and 5.4, and sixteen took 18.4 and 15.5 against 11.1 and 16.5.
