@@ -67,9 +67,9 @@ type filler struct {
 	history
 	dir    string
 	random *rand.Rand
-	made   uint64       // pieces so far
-	refs   []piece.Ref  // of the latest image
-	leaves []index.Part // likewise
+	made   uint64           // pieces so far
+	refs   []piece.Ref      // of the latest image
+	leaves []index.Reusable // likewise
 }
 
 var packFolders = []string{"packs", "sums", "checked"}
@@ -147,7 +147,7 @@ func (f *filler) addPieces(w *store.Writer, places []int, last uint64) error {
 
 // addIndex writes the leaves in which places have changed, and the pages above all leaves.
 func (f *filler) addIndex(w *store.Writer, changed []int) (piece.Name, error) {
-	var kept []index.Part
+	var kept []index.Reusable
 	var rewritten []int
 	for _, leaf := range f.leaves {
 		first, count := int(leaf.Offset/stride), int(leaf.Length/stride)+1
@@ -165,7 +165,7 @@ func (f *filler) addIndex(w *store.Writer, changed []int) (piece.Name, error) {
 	b := index.NewBuilder(func(name piece.Name, stored []byte) error {
 		if count := len(index.LeafRefs(stored)); count > 0 {
 			covered := index.Range{Offset: int64(unlisted[0]) * stride, Length: int64(count-1)*stride + piece.BlockSize}
-			f.leaves = append(f.leaves, index.Part{Range: covered, Ref: piece.Ref{Name: name, Size: uint32(len(stored))}, Leaf: true})
+			f.leaves = append(f.leaves, index.Reusable{Range: covered, Ref: piece.Ref{Name: name, Size: uint32(len(stored))}, Leaf: true})
 			unlisted = unlisted[count:]
 		}
 		return w.Add(name, stored)
@@ -177,7 +177,7 @@ func (f *filler) addIndex(w *store.Writer, changed []int) (piece.Name, error) {
 		}
 	}
 	digest, err := b.Finish(int64(f.pieces) * stride)
-	slices.SortFunc(f.leaves, func(a, b index.Part) int { return cmp.Compare(a.Offset, b.Offset) })
+	slices.SortFunc(f.leaves, func(a, b index.Reusable) int { return cmp.Compare(a.Offset, b.Offset) })
 	return digest, err
 }
 

@@ -12,9 +12,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/dustin/go-humanize"
-
 	"swarmboot/internal/image/export"
+	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
@@ -25,7 +24,7 @@ import (
 
 type exportCommand struct {
 	Image  string        `arg:"" help:"NAME, NAME@DIGEST, or a tag."`
-	File   string        `arg:"" placeholder:"FILE" help:"The file to write. It must not exist."`
+	File   string        `arg:"" placeholder:"FILE" help:"The file to write. It must not exist. Each part of the image goes to FILE.PART."`
 	Format export.Format `env:"SWARMBOOT_EXPORT_FORMAT" config:"table" placeholder:"raw|qcow2" help:"How the file holds the disk (default: qcow2 if its name ends in .qcow2, and otherwise sparse raw)."`
 	staleFlag
 	Farm farmFlags `embed:""`
@@ -61,12 +60,18 @@ func (c *exportCommand) Validate() (err error) {
 }
 
 type exported struct {
-	File      string        `json:"file"`
-	Format    export.Format `json:"format"`
-	Name      string        `json:"name"`
-	Digest    piece.Name    `json:"digest"`
-	Size      int64         `json:"size"`
-	DataBytes int64         `json:"data_bytes"`
+	File      string         `json:"file"`
+	Format    export.Format  `json:"format"`
+	Name      string         `json:"name"`
+	Digest    piece.Name     `json:"digest"`
+	Size      int64          `json:"size"`
+	DataBytes int64          `json:"data_bytes"`
+	Parts     []exportedPart `json:"parts,omitempty"`
+}
+
+type exportedPart struct {
+	index.Part
+	File string `json:"file"`
 }
 
 func (c *exportCommand) Run(e *env) error {
@@ -98,7 +103,12 @@ func (c *exportCommand) Run(e *env) error {
 	defer source.Close()
 	uploaded := func() error { return awaitSafe(e, client, image.Name) }
 	show, finish := progressBar(image.Name)
-	data, err := export.Write(e.ctx, export.Config{Source: afterUpload{source, sync.OnceValue(uploaded)}, Digest: image.Digest, Size: image.Size, Path: c.File, Format: c.Format, Progress: show})
+	config := export.Config{Source: afterUpload{source, sync.OnceValue(uploaded)}, Digest: image.Digest, Size: image.Size, Path: c.File, Format: c.Format, Progress: show}
+	result := exported{File: c.File, Format: c.Format, Name: image.Name, Digest: image.Digest, Size: image.Size}
+	config.Parts, err = index.New(config.Source, image.Digest, image.Size).Parts(e.ctx, piece.Need{Urgency: piece.Bulk})
+	if err == nil {
+		result.DataBytes, err = export.Write(e.ctx, config)
+	}
 	finish()
 	if err != nil && e.ctx.Err() != nil {
 		err = retry.Later(err)
@@ -106,9 +116,15 @@ func (c *exportCommand) Run(e *env) error {
 	if err != nil {
 		return fmt.Errorf("exporting to %s: %w", c.File, err)
 	}
-	return e.print(exported{c.File, c.Format, image.Name, image.Digest, image.Size, data}, func(w io.Writer) {
-		fmt.Fprintf(w, "%s: %s as %s, %s with %s of data\n%s\n", c.File, image.Name, c.Format,
-			humanize.Bytes(uint64(image.Size)), humanize.Bytes(uint64(data)), image.Digest)
+	for _, part := range config.Parts {
+		result.Parts = append(result.Parts, exportedPart{part, export.PartPath(c.File, part.Name)})
+	}
+	return e.print(result, func(w io.Writer) {
+		for _, part := range result.Parts {
+			fmt.Fprintf(w, "%s: the part %s, %s\n", part.File, part.Name, inBytes(part.Size))
+		}
+		fmt.Fprintf(w, "%s: %s as %s, %s%s with %s of data\n%s\n", c.File, image.Name, c.Format,
+			inBytes(image.Size), andParts(config.Parts), inBytes(result.DataBytes), image.Digest)
 	})
 }
 

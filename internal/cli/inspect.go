@@ -9,6 +9,8 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
@@ -25,9 +27,9 @@ type inspectCommand struct {
 // inspection is the result of inspect.
 type inspection struct {
 	originapi.Listing
-	*store.Usage              // nil if no origin could measure it
-	Labels       store.Labels `json:"labels"`                // even if there are none
-	ParentName   string       `json:"parent_name,omitempty"` // unless the parent has been removed
+	*originapi.Usage              // nil if no origin could measure it
+	Labels           store.Labels `json:"labels"`                // even if there are none
+	ParentName       string       `json:"parent_name,omitempty"` // unless the parent has been removed
 }
 
 func (c *inspectCommand) Run(e *env) error {
@@ -81,6 +83,9 @@ func (i inspection) write(w io.Writer) {
 	row("Parent", parent)
 	row("Disk size", inBytes(i.Size))
 	if i.Usage != nil {
+		for _, part := range i.Parts {
+			row("Part "+part.Name, fmt.Sprintf("%s bytes", humanize.Comma(part.Size)))
+		}
 		row("Stored", inBytes(i.Stored))
 		row("Unshared", inBytes(i.Unshared))
 	}

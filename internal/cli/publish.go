@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -25,6 +26,7 @@ type publishCommand struct {
 	Builder []verbatim `arg:"" optional:"" help:"After --, a command that writes the image's file. A raw disk is sent while it grows, and any image gets its name only if the command exits with 0."`
 	releaseFlags
 
+	Part   []verbatim    `env:"-" config:"table" sep:"none" placeholder:"PART=FILE" help:"Add a file that belongs with the disk, such as a kernel or a guest's memory, under the same name and digest. It can be given 16 times."`
 	Format source.Format `env:"SWARMBOOT_IMAGE_FORMAT" config:"table" placeholder:"FORMAT" help:"How the file holds its disk: raw, qcow2, vmdk, vhd, vhdx or vdi. A file of another format is refused, and so is one that is in doubt without this."`
 	// ForceRaw accepts a disk whose first bytes look like a container's. It is off because such a file is nearly always a
 	// container, and its name would stand for the wrong bytes for good. Give it only for a disk known to be raw. See
@@ -63,6 +65,10 @@ func (c *publishCommand) Run(e *env, line *kong.Context) error {
 	if c.SHA256 != nil && c.SHA512 != nil {
 		return wrongValue{errors.New("give --sha256 or --sha512, not both")}
 	}
+	parts, err := c.parts()
+	if err != nil {
+		return wrongValue{fmt.Errorf("--part: %w", err)}
+	}
 	var size int64
 	if c.Size != nil {
 		size = int64(*c.Size)
@@ -76,7 +82,7 @@ func (c *publishCommand) Run(e *env, line *kong.Context) error {
 			FollowBacking: c.FollowBacking, AllowTruncated: c.AllowTruncated, ForceRaw: c.ForceRaw,
 			Remark: func(line string) { e.remark("%s", line) },
 		},
-		Parent: c.Parent, Base: c.Base, Notes: notesFolder(),
+		Parts: parts, Parent: c.Parent, Base: c.Base, Notes: notesFolder(),
 	}, upload.Options{Audience: audience, Early: c.Early}
 	if len(c.Builder) == 0 {
 		return c.publish(e, input, options)
@@ -87,6 +93,17 @@ func (c *publishCommand) Run(e *env, line *kong.Context) error {
 	}
 	input.Build = b.run
 	return b.advise(c.publish(e, input, options))
+}
+
+func (c *publishCommand) parts() (parts []publish.PartFile, _ error) {
+	for _, text := range c.Part {
+		name, path, _ := strings.Cut(string(text), "=")
+		if path == "" || path == "-" {
+			return nil, fmt.Errorf("%.80q names no file: write PART=FILE", source.WithoutSecrets(string(text)))
+		}
+		parts = append(parts, publish.PartFile{Name: name, Path: path})
+	}
+	return parts, publish.CheckParts(parts)
 }
 
 // notesFolder is where this user's publishes remember their files, or "" for a user without a home.

@@ -12,8 +12,10 @@ import (
 
 	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 
 	"swarmboot/internal/cli/config"
+	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/publish"
 	"swarmboot/internal/image/store"
@@ -79,6 +81,7 @@ func (c *releaseFlags) Validate(line *kong.Context) error {
 type released struct {
 	store.Record
 	publish.Progress
+	Parts   []index.Part          `json:"parts,omitempty"`
 	Sent    *int64                `json:"sent,omitempty"`
 	Copies  int                   `json:"copies,omitempty"`
 	Origins int                   `json:"origins,omitempty"`
@@ -119,8 +122,8 @@ func (c *releaseFlags) publish(e *env, config publish.Config, options upload.Opt
 		data = "changed data"
 	}
 	err = e.print(result, func(w io.Writer) {
-		e.remark("%s: a disk of %s with %s of %s; %s was already stored, and the rest took %s%s",
-			result.Name, inBytes(result.Size), inBytes(result.Data), data, inBytes(result.Known), inBytes(result.Added), result.remarks)
+		e.remark("%s: a disk of %s%s with %s of %s; %s was already stored, and the rest took %s%s",
+			result.Name, inBytes(result.Size), andParts(result.Parts), inBytes(result.Data), data, inBytes(result.Known), inBytes(result.Added), result.remarks)
 		fmt.Fprintln(w, result.Digest)
 	})
 	if err != nil && config.Patch != nil { // a failure would say that the guest's writes are still private
@@ -137,6 +140,14 @@ func (c *releaseFlags) publish(e *env, config publish.Config, options upload.Opt
 }
 
 func inBytes(n int64) string { return humanize.Bytes(uint64(n)) }
+
+// andParts follows the size of a disk.
+func andParts(parts []index.Part) string {
+	if len(parts) == 0 {
+		return ""
+	}
+	return " and " + english.Plural(len(parts), "part", "")
+}
 
 func (c *releaseFlags) intoStore(e *env, config publish.Config, result *released) error {
 	config.Publisher = localPublisher()
@@ -252,6 +263,7 @@ func (c *releaseFlags) run(e *env, config publish.Config, result *released, open
 	show, finish := progressBar(c.Name)
 	defer finish()
 	config.Progress = func(p publish.Progress) { result.Progress = p; show(p.Done, p.Total) }
+	config.OnParts = func(parts []index.Part) { result.Parts = parts }
 	config.To = func(ctx context.Context) (publish.Destination, error) {
 		to, err := open(ctx)
 		return printable{to}, err

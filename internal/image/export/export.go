@@ -1,17 +1,15 @@
-// Package export writes a published image to a file, as sparse raw or as qcow2.
+// Package export writes a published image to a file, as sparse raw or as qcow2. Each of its parts gets a sparse file beside that.
 //
 // The index is walked in order, and gives each piece its place in the file. Pieces are then fetched, decoded and
-// written in any order. The file gets its name only once it is whole and durable.
+// written in any order. The files get their names only once all are whole and durable.
 package export
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"runtime"
 	"sync"
 	"time"
@@ -49,9 +47,10 @@ type Config struct {
 	Source piece.Source
 	Digest piece.Name
 	Size   int64
+	Parts  []index.Part // all of the image's
 	Path   string
 	Format Format
-	// Progress is told how far into the disk the export has got.
+	// Progress is told how far into the files the export has got.
 	Progress func(done, total int64)
 }
 
@@ -81,27 +80,21 @@ func CheckFree(path string) error {
 
 func taken(path string) error { return fmt.Errorf("%s exists, and is never overwritten", path) }
 
-// Write makes the file, and returns the bytes of the disk that are not holes. If it fails, it leaves nothing behind.
+// Write makes the files, and returns their bytes that are not holes. If it fails, it leaves nothing behind.
 func Write(ctx context.Context, config Config) (data int64, err error) {
-	dir, name := filepath.Split(config.Path)
-	partial := dir + fmt.Sprintf("%.40s.%.8s.partial", name, rand.Text())
-	file, err := os.OpenFile(partial, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
-	if err != nil {
-		return 0, err
+	all := outputsOf(config)
+	err = all.create()
+	if err == nil {
+		stop := writeBackEarly(all)
+		data, err = copyPieces(ctx, all, config)
+		stop()
 	}
-	data, err = fill(ctx, file, config)
-	if err := errors.Join(err, file.Close()); err != nil {
-		return 0, errors.Join(err, os.Remove(partial))
-	}
-	err = vfs.RenameNew(partial, config.Path)
-	if errors.Is(err, fs.ErrExist) {
-		err = taken(config.Path)
+	if err == nil {
+		config.Progress(all.length(), all.length())
+		err = all.finish()
 	}
 	if err != nil {
-		return 0, errors.Join(err, os.Remove(partial))
-	}
-	if err := syncName(dir+".", config.Path); err != nil {
-		return 0, errors.Join(err, os.Remove(config.Path))
+		return 0, errors.Join(err, all.remove())
 	}
 	return data, nil
 }
@@ -119,42 +112,28 @@ func syncName(dir, path string) error {
 	return os.NewSyscallError("syncfs", unix.Syncfs(int(file.Fd())))
 }
 
-func fill(ctx context.Context, file *os.File, config Config) (data int64, err error) {
-	var where layout = rawLayout{}
-	if config.Format == QCOW2 {
-		where = new(qcow2Layout)
-	}
-	stop := writeBackEarly(file)
-	data, err = copyPieces(ctx, file, where, config)
-	stop()
-	if err != nil {
-		return 0, err
-	}
-	if err := where.finish(file, config.Size); err != nil {
-		return 0, err
-	}
-	config.Progress(config.Size, config.Size)
-	return data, file.Sync()
-}
-
-func copyPieces(ctx context.Context, file *os.File, where layout, config Config) (data int64, err error) {
+func copyPieces(ctx context.Context, all outputs, config Config) (data int64, err error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	var copies errgroup.Group
 	room, decoders := semaphore.NewWeighted(window), make(chan struct{}, runtime.GOMAXPROCS(0))
 	// Pieces go at the lowest urgency, after all that guests and hosts want. The few pages go ahead of them, or each would drain the window.
 	err = index.New(config.Source, config.Digest, config.Size).Walk(ctx, piece.Bulk, nil, func(entry index.Entry) error {
+		out, done, err := all.at(entry.Offset)
+		if err != nil {
+			return err
+		}
 		weight := max(int64(entry.Ref.Size), leastWeight)
 		if err := room.Acquire(ctx, weight); err != nil {
 			return err
 		}
-		at := where.place(entry.Offset, int64(entry.Length))
+		at := out.where.place(entry.Offset-out.Offset, int64(entry.Length))
 		copies.Go(func() error {
 			defer room.Release(weight)
 			stored, err := config.Source.Get(ctx, entry.Ref, piece.Need{Urgency: piece.Idle})
 			if err == nil {
 				decoders <- struct{}{}
-				err = writePiece(file, at, entry, stored)
+				err = writePiece(out.file, at, entry, stored)
 				<-decoders
 			}
 			if err != nil {
@@ -163,7 +142,7 @@ func copyPieces(ctx context.Context, file *os.File, where layout, config Config)
 			return err
 		})
 		data += int64(entry.Length)
-		config.Progress(entry.Offset, config.Size)
+		config.Progress(done, all.length())
 		return nil
 	})
 	if err != nil {
@@ -189,12 +168,14 @@ func writePiece(file *os.File, at int64, entry index.Entry, stored []byte) error
 	return err
 }
 
-func writeBackEarly(file *os.File) (stop func()) {
+func writeBackEarly(all outputs) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var writer sync.WaitGroup
 	writer.Go(func() {
 		for retry.Sleep(ctx, writebackPeriod) {
-			_ = unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE) // the final Sync reports any failure
+			for _, out := range all {
+				_ = unix.SyncFileRange(int(out.file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE) // the final Sync reports any failure
+			}
 		}
 	})
 	return func() {

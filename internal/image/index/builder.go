@@ -19,9 +19,9 @@ var standardShape = shape{minLeaf: 256, maxLeaf: MaxLeafRows, inner: 2048}
 type Builder struct {
 	emit   func(name piece.Name, stored []byte) error
 	shape  shape
-	open   [][]row // by level; starts are absolute
-	end    int64   // of the last entry
-	reused []Part  // yet to be added
+	open   [][]row    // by level; starts are absolute
+	end    int64      // of the last entry
+	reused []Reusable // yet to be added
 }
 
 // NewBuilder passes each finished page to emit, which may keep it. The root comes last.
@@ -34,25 +34,31 @@ func (b *Builder) Add(e Entry) error {
 	if err := b.addReused(e.Offset); err != nil {
 		return err
 	}
-	return b.addPart(Part{Range: Range{e.Offset, int64(e.Length)}, Ref: e.Ref})
+	return b.add(Reusable{Range: Range{e.Offset, int64(e.Length)}, Ref: e.Ref})
 }
 
-// Finish writes the remaining pages and returns the image's digest.
+// Finish writes the remaining pages and returns the digest of an image without parts.
 func (b *Builder) Finish(size int64) (piece.Name, error) {
+	tree, err := b.FinishTree(size)
+	return tree.Root.Name, err
+}
+
+// FinishTree is Finish for one of the files that Join takes.
+func (b *Builder) FinishTree(size int64) (Tree, error) {
 	if err := b.addReused(MaxSize); err != nil {
-		return piece.Name{}, err
+		return Tree{}, err
 	}
 	if size < b.end || size > MaxSize || size > b.end && b.end%piece.BlockSize != 0 {
-		return piece.Name{}, fmt.Errorf("index: an image of %d bytes cannot have its last piece end at %d", size, b.end)
+		return Tree{}, fmt.Errorf("index: an image of %d bytes cannot have its last piece end at %d", size, b.end)
 	}
 	level := 0
 	for ; level < len(b.open)-1; level++ {
 		if err := b.close(level); err != nil {
-			return piece.Name{}, err
+			return Tree{}, err
 		}
 	}
 	root, err := b.write(level, 0, size)
-	return root.Name, err
+	return Tree{Root: root, Size: size, level: uint8(level), empty: b.end == 0}, err
 }
 
 func (b *Builder) push(level int, r row) error {
@@ -98,7 +104,5 @@ func (b *Builder) write(level int, start, end int64) (piece.Ref, error) {
 		p.rows[i].start -= start
 	}
 	b.open[level] = p.rows[:0]
-	stored := piece.Raw.Encode(nil, p.marshal())
-	ref := piece.Ref{Name: piece.Sum(stored), Size: uint32(len(stored))}
-	return ref, b.emit(ref.Name, stored)
+	return p.write(b.emit)
 }

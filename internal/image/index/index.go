@@ -20,7 +20,7 @@ const (
 // Entry is a data piece in its place. Gaps between entries are holes.
 type Entry struct {
 	Offset int64  // a multiple of piece.BlockSize
-	Length uint32 // plain bytes; a multiple of piece.BlockSize, except at the image's end
+	Length uint32 // plain bytes; a multiple of piece.BlockSize, except at the end of the disk or a part
 	Ref    piece.Ref
 }
 
@@ -56,13 +56,13 @@ func (c *Cache) Index(source piece.Source, digest piece.Name, size int64) *Index
 		top: page{level: maxLevel + 1, rows: []row{root}, slots: make([]slot, 1)}}
 }
 
-// Size is the size that New was given.
+// Size is the size that New was given: that of the image's disk.
 func (x *Index) Size() int64 { return x.top.rows[0].length }
 
 // Digest names the root page.
 func (x *Index) Digest() piece.Name { return x.top.rows[0].ref.Name }
 
-// Lookup appends to dst the entries that overlap a range, in order.
+// Lookup appends to dst the entries that overlap a range, in order. Those beyond Size are of the image's parts.
 func (x *Index) Lookup(ctx context.Context, need piece.Need, dst []Entry, off, length int64) ([]Entry, error) {
 	return x.lookup(dst, off, length, func(parent *page, i int) (*page, error) {
 		return x.load(ctx, need, parent, i, true)

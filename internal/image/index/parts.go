@@ -2,110 +2,133 @@ package index
 
 import (
 	"context"
-	"errors"
+	"encoding/binary"
 	"fmt"
-
-	"golang.org/x/sync/errgroup"
+	"slices"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/lazy"
 )
 
-// Range is a stretch of an image.
-type Range struct {
-	Offset int64 `json:"offset"`
-	Length int64 `json:"length"`
-}
+// An image's parts lie after its disk, in the same index. So whatever walks an index keeps, copies or fetches them with the disk,
+// and one list of offsets can describe reads of them all. Only the root page knows of parts. See journal/parts.md.
 
-// End is the offset just past the range.
-func (r Range) End() int64 { return r.Offset + r.Length }
+const (
+	// MaxParts bounds the parts of one image.
+	MaxParts = 16
+	// partSpacing is so wide that a part keeps its offset from release to release, although the files before it grow.
+	partSpacing = 256 << 30
+)
 
-// Part is a data piece, or a whole leaf page, that a later image can take over in the same place.
+// A Part is a file that belongs with an image's disk, such as a guest's memory or a kernel.
 type Part struct {
-	Range
-	Ref  piece.Ref `json:"ref"`
-	Leaf bool      `json:"leaf,omitempty"`
+	Name   string `json:"name"`
+	Size   int64  `json:"size"`
+	Offset int64  `json:"-"` // in the index
 }
 
-// pagesAtOnce is how many pages Unchanged waits for together.
-const pagesAtOnce = 32
+// Range is the part's place in the index.
+func (p Part) Range() Range { return Range{p.Offset, p.Size} }
 
-// Unchanged visits, in order, the largest parts for which changed is false. It fetches only the leaves that have changed.
-func (x *Index) Unchanged(ctx context.Context, changed func(Range) (bool, error), visit func(Part) error) error {
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
-	load := func(parent *page, i int) (*page, error) {
-		p, err := x.load(ctx, piece.Need{Urgency: piece.Soon}, parent, i, false)
-		if err != nil {
-			fail(err) // the other pages need not wait out their own timeout
-		}
-		return p, err
+// A name stays distinct at the end of a file's or a variable's name.
+var partName = lazy.Regexp(`^[a-z][a-z0-9-]{0,19}$`)
+
+// CheckPartNames refuses names, in any order, that one image's parts cannot have.
+func CheckPartNames(names []string) error {
+	if len(names) > MaxParts {
+		return fmt.Errorf("an image can have at most %d parts, not %d", MaxParts, len(names))
 	}
-	var search func(p *page, base int64) error
-	search = func(p *page, base int64) error {
-		kept, below := make([]bool, len(p.rows)), make([]*page, len(p.rows))
-		var loads errgroup.Group
-		loads.SetLimit(pagesAtOnce)
-		for i, r := range p.rows {
-			isChanged, err := changed(Range{base + r.start, r.length})
-			if err != nil {
-				return errors.Join(err, loads.Wait())
-			}
-			kept[i] = !isChanged && p.level <= 1
-			if !kept[i] && p.level > 0 {
-				loads.Go(func() (err error) {
-					below[i], err = child(p, i, load)
-					return err
-				})
-			}
-		}
-		if err := loads.Wait(); err != nil {
-			return err
-		}
-		for i, r := range p.rows {
-			if kept[i] {
-				if err := visit(Part{Range{base + r.start, r.length}, r.ref, p.level == 1}); err != nil {
-					return err
-				}
-			} else if below[i] != nil {
-				if err := search(below[i], base+r.start); err != nil {
-					return err
-				}
-			}
-		}
-		return nil
-	}
-	return search(&x.top, 0)
-}
-
-// Reuse has the builder put parts of an earlier image, which must be in order, between the entries that it is given.
-func (b *Builder) Reuse(parts []Part) { b.reused = parts }
-
-// addReused adds the parts that start before off.
-func (b *Builder) addReused(off int64) error {
-	for len(b.reused) > 0 && b.reused[0].Offset < off {
-		part := b.reused[0]
-		b.reused = b.reused[1:]
-		if err := b.addPart(part); err != nil {
-			return err
+	for i, name := range names {
+		if !partName().MatchString(name) {
+			return fmt.Errorf("%.40q is not a part's name: use up to 20 small letters, digits and dashes, starting with a letter", name)
+		} else if slices.Contains(names[:i], name) {
+			return fmt.Errorf("two parts are named %s", name)
 		}
 	}
 	return nil
 }
 
-func (b *Builder) addPart(p Part) error {
-	level, longest := 0, int64(piece.MaxPlain)
-	if p.Leaf {
-		level, longest = 1, MaxSize
-	}
-	if p.Offset < b.end || p.Offset > MaxSize || p.Offset%piece.BlockSize != 0 || b.end%piece.BlockSize != 0 ||
-		p.Length <= 0 || p.Length > longest || p.Ref.Size > piece.MaxStored {
-		return fmt.Errorf("index: a piece of %d bytes at %d cannot follow one that ends at %d", p.Length, p.Offset, b.end)
-	}
-	if p.Leaf {
-		if err := b.close(0); err != nil {
-			return err
+// PlaceParts sets the offsets of parts, which must be in the order of their names, and returns the last one's end.
+func PlaceParts(diskSize int64, parts []Part) (end int64, _ error) {
+	names := make([]string, len(parts))
+	end = diskSize
+	for i := range parts {
+		p := &parts[i]
+		names[i], p.Offset = p.Name, (end/partSpacing+1)*partSpacing
+		if p.Size < 0 || p.Size > MaxSize-p.Offset {
+			return 0, fmt.Errorf("the part %s does not fit: an image has at most %d TiB, in which the disk and each part take a multiple of %d GiB",
+				p.Name, MaxSize>>40, partSpacing>>30)
 		}
+		end = p.Offset + p.Size
 	}
-	b.end = p.End()
-	return b.push(level, row{start: p.Offset, length: p.Length, ref: p.Ref})
+	if !slices.IsSorted(names) {
+		return 0, fmt.Errorf("index: the parts %q are out of order", names)
+	}
+	return end, CheckPartNames(names)
+}
+
+// Parts fetches the root page, and returns the image's parts in the order of their names.
+func (x *Index) Parts(ctx context.Context, need piece.Need) ([]Part, error) {
+	root, err := child(&x.top, 0, func(parent *page, i int) (*page, error) { return x.load(ctx, need, parent, i, true) })
+	if err != nil {
+		return nil, err
+	}
+	return slices.Clone(root.parts), nil
+}
+
+// A Tree is the finished index of one file. By itself it is an image without parts.
+type Tree struct {
+	Root piece.Ref
+	Size int64
+
+	level uint8
+	empty bool // the file has only zeros
+}
+
+// Join writes the pages that make one image of a disk and its parts, and returns its digest. trees parallels parts, which PlaceParts has placed.
+func Join(emit func(name piece.Name, stored []byte) error, disk Tree, parts []Part, trees []Tree) (piece.Name, error) {
+	if len(parts) == 0 {
+		return disk.Root.Name, nil
+	}
+	root := page{span: disk.Size, parts: parts}
+	trees = append([]Tree{disk}, trees...)
+	for _, t := range trees {
+		root.level = max(root.level, t.level+1)
+	}
+	for i, file := range root.files() {
+		t := trees[i]
+		if t.Size != file.Length {
+			return piece.Name{}, fmt.Errorf("index: a file of %d bytes cannot have an index of %d", file.Length, t.Size)
+		} else if t.empty {
+			continue
+		}
+		for level := t.level + 1; level < root.level; level++ { // A page's rows are all of one level.
+			var err error
+			t.Root, err = (&page{level: level, span: t.Size, rows: []row{{length: t.Size, ref: t.Root}}}).write(emit)
+			if err != nil {
+				return piece.Name{}, err
+			}
+		}
+		root.rows = append(root.rows, row{start: file.Offset, length: file.Length, ref: t.Root})
+	}
+	ref, err := root.write(emit)
+	return ref.Name, err
+}
+
+// files lists the places of a root page's disk and parts.
+func (p *page) files() []Range {
+	files := []Range{{0, p.span}}
+	for _, part := range p.parts {
+		files = append(files, part.Range())
+	}
+	return files
+}
+
+func appendParts(data []byte, parts []Part) []byte {
+	data = binary.AppendUvarint(data, uint64(len(parts)))
+	for _, p := range parts {
+		data = append(binary.AppendUvarint(data, uint64(len(p.Name))), p.Name...)
+		data = binary.AppendUvarint(data, uint64(p.Size))
+	}
+	return data
 }

@@ -1,67 +1,111 @@
 package index
 
 import (
+	"bytes"
 	"context"
-	"errors"
 	"slices"
 	"testing"
 
-	"pgregory.net/rapid"
-
 	"swarmboot/internal/image/piece"
+	"swarmboot/test/must"
 )
 
-// rebuild makes an index from the parts of x outside a range, and from entries.
-func rebuild(t fataler, x *Index, m *memory, s shape, changed Range, entries []Entry) *Index {
+// file is a disk or a part, with so many pieces. Its last piece ends inside a block.
+type file struct {
+	name   string
+	pieces int
+}
+
+// join builds an image whose files' trees differ in depth, and returns its entries by file.
+func join(t *testing.T, files ...file) (*Index, *memory, []Part, [][]Entry) {
+	t.Helper()
+	_, m := build(t, standardShape, nil, 0)
+	emit := func(name piece.Name, stored []byte) error { m.pages[name] = stored; return nil }
+	var trees []Tree
 	var parts []Part
-	err := x.Unchanged(context.Background(), func(r Range) (bool, error) {
-		return r.Offset < changed.End() && changed.Offset < r.End(), nil
-	}, func(p Part) error { parts = append(parts, p); return nil })
-	b := NewBuilder(func(name piece.Name, stored []byte) error { m.pages[name] = stored; return nil })
-	b.shape = s
-	b.Reuse(parts)
-	for _, e := range entries {
-		err = errors.Join(err, b.Add(e))
-	}
-	digest, finishErr := b.Finish(x.Size())
-	if err = errors.Join(err, finishErr); err != nil {
-		t.Fatal(err)
-	}
-	return New(m, digest, x.Size())
-}
-
-func TestAnIndexIsRebuiltFromItsUnchangedParts(t *testing.T) {
-	rapid.Check(t, func(r *rapid.T) {
-		entries, size := randomEntries(rapid.Uint64().Draw(r, "seed"), rapid.IntRange(0, 200).Draw(r, "count"))
-		x, m := build(r, tinyShape, entries, size)
-		if rebuild(r, x, m, tinyShape, Range{}, nil).Digest() != x.Digest() {
-			r.Fatal("with no change, the digest differs")
+	var all [][]Entry
+	for i, f := range files {
+		entries, size := randomEntries(uint64(i), f.pieces)
+		if f.pieces > 0 {
+			entries[f.pieces-1].Length -= 7
+			size = entries[f.pieces-1].End()
 		}
-		changed := Range{rapid.Int64Range(0, size).Draw(r, "off"), rapid.Int64Range(1, 1<<21).Draw(r, "length")}
-		var want, fresh []Entry
+		b := NewBuilder(emit)
+		b.shape = shape{minLeaf: 2, maxLeaf: 4, inner: 4}
 		for _, e := range entries {
-			if len(within([]Entry{e}, changed.Offset, changed.Length)) > 0 {
-				if rapid.Bool().Draw(r, "zeroed") {
-					continue
-				}
-				e.Ref.Name[0]++
-				fresh = append(fresh, e)
-			}
-			want = append(want, e)
+			must.Pass(t, b.Add(e))
 		}
-		got, err := rebuild(r, x, m, tinyShape, changed, fresh).Lookup(t.Context(), piece.Need{}, nil, 0, size)
-		if err != nil || !slices.Equal(got, want) {
-			r.Fatalf("got %v, %v; want %v", got, err, want)
+		trees, parts, all = append(trees, must.Get(b.FinishTree(size))), append(parts, Part{Name: f.name, Size: size}), append(all, entries)
+	}
+	parts = parts[1:]
+	must.Get(PlaceParts(trees[0].Size, parts))
+	for i, p := range parts {
+		for e := range all[i+1] {
+			all[i+1][e].Offset += p.Offset
 		}
-	})
+	}
+	return New(m, must.Get(Join(emit, trees[0], parts, trees[1:])), trees[0].Size), m, parts, all
 }
 
-func TestOneChangeToThirtyGigabytesTouchesTwoPages(t *testing.T) {
-	entries, size := randomEntries(1, 30<<30/(64<<10))
-	x, m := build(t, standardShape, entries, size)
-	before := len(m.pages)
-	rebuild(t, x, m, standardShape, Range{entries[100_000].Offset, 1}, nil)
-	if m.gets.Load() != 2 || len(m.pages) > before+3 {
-		t.Fatalf("%d pages fetched, %d made", m.gets.Load(), len(m.pages)-before)
+func TestAWalkCoversThePartsAndACommitKeepsNone(t *testing.T) {
+	for _, files := range [][]file{
+		{{"", 100}, {"a", 1}, {"b", 0}, {"c", 10}},
+		{{"", 1}, {"memory", 100}},
+		{{"", 1}, {"a", 1}},
+		{{"", 0}, {"a", 3}},
+		{{"", 3}, {"a", 0}},
+	} {
+		x, _, parts, entries := join(t, files...)
+		if got := must.Get(x.Parts(t.Context(), piece.Need{})); !slices.Equal(got, parts) {
+			t.Errorf("%v: the parts are %v", files, got)
+		}
+		var walked []Entry
+		must.Pass(t, x.Walk(t.Context(), piece.Bulk, nil, func(e Entry) error { walked = append(walked, e); return nil }))
+		if !slices.Equal(walked, slices.Concat(entries...)) {
+			t.Errorf("%v: a walk found %v", files, walked)
+		}
+		for i, p := range parts {
+			if got := must.Get(x.Lookup(t.Context(), piece.Need{}, nil, p.Offset, p.Size)); !slices.Equal(got, entries[i+1]) {
+				t.Errorf("%v: the part %s has %v", files, p.Name, got)
+			}
+		}
+		var end int64
+		must.Pass(t, x.Unchanged(t.Context(), func(Range) (bool, error) { return false, nil }, func(r Reusable) error { end = r.End(); return nil }))
+		if end != x.Size() {
+			t.Errorf("%v: a disk of %d bytes would keep what ends at %d", files, x.Size(), end)
+		}
+	}
+}
+
+func TestAPartKeepsItsOffsetWhileTheFilesGrow(t *testing.T) {
+	small, large := []Part{{Name: "a"}, {Name: "b", Size: 1}}, []Part{{Name: "a", Size: 64 << 30}, {Name: "b", Size: 1 << 40}}
+	must.Get(PlaceParts(1, small))
+	must.Get(PlaceParts(200<<30, large))
+	if small[0].Offset != large[0].Offset || small[1].Offset != large[1].Offset {
+		t.Errorf("%v have moved to %v", small, large)
+	}
+	if _, err := PlaceParts(MaxSize-1, small); err == nil {
+		t.Error("parts fit after the largest disk")
+	}
+}
+
+// A root whose bytes have been altered must not crash its reader, nor give it a row that is not a whole file.
+func TestEveryAlterationOfARootWithPartsIsRefusedOrWellFormed(t *testing.T) {
+	x, m, _, _ := join(t, file{"", 5}, file{"a", 0}, file{"b", 5})
+	root := must.Get(piece.Decode(nil, must.Get(m.Get(context.Background(), piece.Ref{Name: x.Digest()}, piece.Need{}))))
+	for at := range root {
+		for value := range 256 {
+			altered := bytes.Clone(root)
+			altered[at] = byte(value)
+			for _, data := range [][]byte{altered, altered[:at+1]} {
+				p, err := parsePage(data)
+				if err == nil && p.parts != nil && slices.ContainsFunc(p.rows, func(r row) bool { return !slices.Contains(p.files(), Range{r.start, r.length}) }) {
+					t.Fatalf("%x gives %+v", data, p)
+				}
+			}
+		}
+	}
+	if _, _, err := new(Opener).Open(piece.Raw.Encode(nil, root), Branch{Length: x.Size(), Level: int(root[1])}); err == nil {
+		t.Error("a page below the root has parts")
 	}
 }

@@ -67,8 +67,9 @@ func (c Config) openBase(ctx context.Context) (source.Base, error) {
 	}}, nil
 }
 
+// lookup finds only the disk's pieces, since a larger disk may reach the offsets of the image's parts.
 func (b *baseImage) lookup(dst []index.Entry, from, to int64) ([]index.Entry, error) {
-	entries, err := b.index.Lookup(b.ctx, piece.Need{}, dst, from, to-from)
+	entries, err := b.index.Lookup(b.ctx, piece.Need{}, dst, from, min(to, b.Size)-from)
 	if errors.Is(err, store.ErrNotFound) {
 		err = fmt.Errorf("image %s is %w: %w", b.Name, store.ErrIncomplete, err)
 	}
@@ -82,7 +83,7 @@ func (b *baseImage) fetchIndex() {
 	fetching.SetLimit(maxPagesInFlight)
 	room := baseIndexBytes / leafBytes
 	_ = b.index.Walk(b.ctx, piece.Bulk, func(_ piece.Ref, off, _ int64) error {
-		if room == 0 {
+		if room == 0 || off >= b.Size {
 			return index.ErrSkipPage
 		}
 		room--

@@ -85,7 +85,7 @@ func TestADeltaGivesTheDigestOfAWholeReading(t *testing.T) {
 		in.delta = &delta{newBaseImage(t.Context(), to, base), source.SortRanges(changed, in.Size)}
 		in.chooseCutting(nil)
 		var got Progress
-		digest, size, err := encode(t.Context(), in, newPieceMaker(to, piece.Libzstd, nil), func(p Progress) { got = p })
+		digest, size, err := partInputs{}.encodeAfter(t.Context(), in, newPieceMaker(to, piece.Libzstd, nil), func(p Progress) { got = p })
 		to.Close()
 		must.Pass(t, err)
 		if digest != whole.Digest || size != whole.Size || got.Data != want.Data {

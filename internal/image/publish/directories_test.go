@@ -49,7 +49,7 @@ func publishByContent(t *testing.T, disk vfs.FS, c Config, number cutting) store
 	defer in.end()
 	defer to.Close()
 	in.cutting = byContent
-	digest, size, err := encode(t.Context(), in, newPieceMaker(to, piece.Libzstd, nil), nil)
+	digest, size, err := partInputs{}.encodeAfter(t.Context(), in, newPieceMaker(to, piece.Libzstd, nil), nil)
 	must.Pass(t, err)
 	r := must.Get(to.Finish(context.Background(), store.Record{Name: c.Name, Digest: digest, Size: size, Cutting: number, Libzstd: piece.HasLibzstd, Published: time.Now()}))
 	in.notes.write(source.FingerprintOf(in.Disk), r)
@@ -101,7 +101,7 @@ func TestADeltaRecutsThePieceBeforeAChangedDirectory(t *testing.T) {
 		to := must.Get(ToStore(t.Context(), disk, "store"))
 		in := &input{Input: source.Of("", sparseDisk(after), base.Size, nil), cutting: base.Cutting,
 			delta: &delta{newBaseImage(t.Context(), to, base), []index.Range{{Offset: at, Length: piece.BlockSize}}}}
-		digest, _, err := encode(t.Context(), in, newPieceMaker(to, piece.Libzstd, nil), nil)
+		digest, _, err := partInputs{}.encodeAfter(t.Context(), in, newPieceMaker(to, piece.Libzstd, nil), nil)
 		to.Close()
 		if err != nil || digest != whole.Digest {
 			t.Fatalf("a change at %d gives %v and %v, and a whole reading %v", at, digest, err, whole.Digest)

@@ -14,8 +14,8 @@ import (
 // maxAhead is how many segments may be finished behind a slow one. They hold only their entries.
 const maxAhead = 1024
 
-// encode sends an image's pieces and pages to a destination.
-func encode(ctx context.Context, in *input, maker *pieceMaker, report func(Progress)) (digest piece.Name, size int64, err error) {
+// encode sends one file's pieces and pages to a destination.
+func encode(ctx context.Context, in *input, maker *pieceMaker, report func(Progress)) (tree index.Tree, err error) {
 	room := newRoom(in)
 	toCut, toAssemble := make(chan *segment, room.segments()), make(chan *segment, maxAhead)
 	group, ctx := errgroup.WithContext(ctx)
@@ -50,11 +50,11 @@ func encode(ctx context.Context, in *input, maker *pieceMaker, report func(Progr
 		return ctx.Err()
 	})
 	group.Go(func() (err error) {
-		digest, size, err = assemble(ctx, toAssemble, in, newPageWriter(maker.to), report)
+		tree, err = assemble(ctx, toAssemble, in, newPageWriter(maker.to), report)
 		return err
 	})
 	err = group.Wait()
-	return digest, size, err
+	return tree, err
 }
 
 // splitRange starts a range's segments in order, leaving out all but the first step of each long hole. A stream's end is negative.
@@ -89,30 +89,27 @@ func (in *input) splitRange(ctx context.Context, offset, end int64, room *room, 
 }
 
 // assemble builds the index from the segments, in order.
-func assemble(ctx context.Context, segments <-chan *segment, in *input, pages *pageWriter, report func(Progress)) (piece.Name, int64, error) {
+func assemble(ctx context.Context, segments <-chan *segment, in *input, pages *pageWriter, report func(Progress)) (index.Tree, error) {
 	progress := Progress{Total: in.Size, Added: in.draftAdded}
 	defer func() { _, _ = pages.wait() }() // after a failure too, since the destination is about to be closed
 	builder := index.NewBuilder(pages.add)
 	builder.Reuse(in.patch.kept())
-	if report == nil {
-		report = func(Progress) {}
-	}
 	for s := range segments {
 		if s.kept.Length > 0 { // The last segment's seam may have covered the start of it.
 			kept, err := in.delta.keep(builder, max(s.kept.Offset, progress.Done), s.kept.End())
 			if err != nil {
-				return piece.Name{}, 0, err
+				return index.Tree{}, err
 			}
 			progress.Data += kept
 			progress.Known += kept
 			progress.Unread += kept
 		}
 		if _, err := streams.Receive(ctx, s.done); err != nil {
-			return piece.Name{}, 0, err
+			return index.Tree{}, err
 		}
 		for _, e := range s.entries {
 			if err := builder.Add(e); err != nil {
-				return piece.Name{}, 0, err
+				return index.Tree{}, err
 			}
 		}
 		progress.Done = s.end()
@@ -122,9 +119,9 @@ func assemble(ctx context.Context, segments <-chan *segment, in *input, pages *p
 		report(progress)
 	}
 	progress.Done = max(progress.Done, in.Size)
-	digest, err := builder.Finish(progress.Done)
+	tree, err := builder.FinishTree(progress.Done)
 	added, pagesErr := pages.wait()
 	progress.Added += added
 	report(progress)
-	return digest, progress.Done, cmp.Or(err, pagesErr)
+	return tree, cmp.Or(err, pagesErr)
 }

@@ -16,6 +16,7 @@ type input struct {
 	notes      notesFolder
 	rereadable bool
 	cutting    cutting
+	placed     int64          // its offset in the image's index; 0 for the disk
 	patch      *Patch         // if set, it is also the disk
 	delta      *delta         // if set, it says which parts of the disk are read
 	draft      *draft         // if set, it has what was learnt while the file was being built

@@ -14,10 +14,10 @@ import (
 type Patch struct {
 	Name   string // for messages
 	Size   int64
-	Image  string        // the parent, or "" for a disk that began blank
-	Digest piece.Name    // the parent's
-	Kept   []index.Part  // of the image, in order
-	Data   []index.Range // to be read, in order and in whole blocks; the rest of the disk is zeros
+	Image  string           // the parent, or "" for a disk that began blank
+	Digest piece.Name       // the parent's
+	Kept   []index.Reusable // of the image, in order
+	Data   []index.Range    // to be read, in order and in whole blocks; the rest of the disk is zeros
 
 	// Read is called concurrently.
 	Read func(p []byte, off int64) error
@@ -45,7 +45,7 @@ type patchDisk struct{ patch *Patch }
 func (d patchDisk) Read(p []byte, off int64) error { return d.patch.Read(p, off) }
 func (patchDisk) NextData(off int64) int64         { return off }
 
-func (p *Patch) kept() []index.Part {
+func (p *Patch) kept() []index.Reusable {
 	if p == nil {
 		return nil
 	}

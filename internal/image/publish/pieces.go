@@ -103,13 +103,14 @@ func (m *pieceMaker) boundRef(ctx context.Context, p cutPiece) (ref piece.Ref, k
 	if m.index == nil {
 		return ref, false, nil
 	}
-	entries, err := m.index.Lookup(ctx, piece.Need{}, nil, p.offset, 1)
+	offset := p.in.placed + p.offset
+	entries, err := m.index.Lookup(ctx, piece.Need{}, nil, offset, 1)
 	switch {
 	case errors.Is(err, store.ErrNotFound):
 		return ref, false, nil
 	case err != nil:
 		return ref, false, err
-	case len(entries) == 0 || entries[0].Offset != p.offset || int(entries[0].Length) != p.length:
+	case len(entries) == 0 || entries[0].Offset != offset || int(entries[0].Length) != p.length:
 		return ref, false, store.Taken(m.bound)
 	}
 	return entries[0].Ref, true, nil

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/source"
 	"swarmboot/internal/image/store"
@@ -23,6 +24,8 @@ type Config struct {
 	Stream io.Reader
 	// Patch, if set, supplies the disk in place of Path, and the parent.
 	Patch *Patch
+	// Parts are all of the image's. It inherits none from a parent, a base or a patch's image, since those belong with another disk.
+	Parts []PartFile
 	Name  string
 	// Build, if set, writes the file in Path, and fails unless that is finished. Run calls it, and sends the file's pieces meanwhile.
 	Build func(context.Context) error
@@ -45,9 +48,11 @@ type Config struct {
 
 	// Progress, if set, is called often, by one goroutine at a time.
 	Progress func(Progress)
+	// OnParts, if set, is told the parts' sizes once their files are open.
+	OnParts func([]index.Part)
 }
 
-// Progress counts bytes.
+// Progress counts bytes, of the disk and the parts together.
 type Progress struct {
 	Done   int64 `json:"-"`                // of the image, from its start
 	Total  int64 `json:"-"`                // -1 for a pipe
@@ -80,9 +85,9 @@ type Destination interface {
 }
 
 // Run publishes an image. It can be repeated, and after an error the name is as it was.
-// It fails with store.ErrIncomplete if the destination has lost a part that was left unread. A run without Notes supplies that.
+// It fails with store.ErrIncomplete if the destination has lost a piece that was left unread. A run without Notes supplies that.
 func Run(ctx context.Context, c Config) (store.Record, error) {
-	err := store.CheckName(c.Name)
+	err := cmp.Or(store.CheckName(c.Name), CheckParts(c.Parts))
 	free := false
 	if err == nil && c.Build != nil {
 		free, err = c.checkBeforeBuild(ctx)
@@ -117,7 +122,16 @@ func (c Config) publishFinished(ctx context.Context, draft *draft) (store.Record
 		return store.Record{}, err
 	}
 	defer in.end()
+	parts, err := openParts(reading, c.Parts)
+	if err != nil {
+		stopReading()
+		return store.Record{}, err
+	}
+	defer parts.end()
 	defer stopReading()
+	if c.OnParts != nil {
+		c.OnParts(parts.table)
+	}
 	to, err := c.To(ctx)
 	if err != nil {
 		return store.Record{}, err
@@ -172,15 +186,17 @@ func (c Config) publishFinished(ctx context.Context, draft *draft) (store.Record
 	}
 	maker := newPieceMaker(in.draft.before(to), cmp.Or(c.Codec, piece.Libzstd), bound)
 	r.Libzstd, r.Codec = maker.codec == piece.Libzstd && piece.HasLibzstd, codecNames[maker.codec]
-	if c.Patch == nil && maker.mustRetrace(ctx) {
+	if c.Patch == nil && len(c.Parts) == 0 && maker.mustRetrace(ctx) {
 		r.Digest, r.Size, err = retrace(ctx, in, maker, c.Progress)
 	} else {
-		r.Digest, r.Size, err = encode(ctx, in, maker, c.Progress)
+		r.Digest, r.Size, err = parts.encodeAfter(ctx, in, maker, c.Progress)
 	}
 	if err != nil {
 		return store.Record{}, err
 	}
-	if err := in.Prove(r.Size); err != nil {
+	if err := parts.prove(); err != nil {
+		return store.Record{}, err
+	} else if err := in.Prove(r.Size); err != nil {
 		return store.Record{}, err
 	}
 	bound, err = boundTo(ctx, to, c.Name)

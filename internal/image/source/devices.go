@@ -59,7 +59,7 @@ func (in *Input) watchBehind(w *watch) error {
 	if err != nil {
 		return err
 	}
-	w.behind = &watch{file: backing, info: info, grace: w.grace, through: device}
+	w.behind = &watch{file: backing, info: info, grace: w.grace, pinnable: w.pinnable, through: device}
 	return in.startWatch(w.behind)
 }
 

@@ -22,6 +22,8 @@ type Input struct {
 	hasBase  bool  // the disk lies on the image of Options.OpenBase
 	growth   growth
 
+	takesNoChecksum bool // so no error advises one
+
 	checks       []func(size int64) error // for prove
 	streamHashes []hash.Hash              // of a source that arrives in order and has a checksum
 	checkStream  func() error             // compares them with it, once the source has ended; nil if there are none

@@ -28,6 +28,7 @@ type watch struct {
 	fileSystem int64
 	before     stamp
 	grace      time.Duration // how long a writer gets to go
+	pinnable   bool          // The user could give a checksum.
 	noWriter   bool          // The kernel has said that nobody has the file open for writing.
 	reports    *os.File      // of inotify, which tells of each writer who leaves; nil unless the proof uses one
 
@@ -39,7 +40,7 @@ type watch struct {
 // watch starts to watch a file. It fails if a writer is known, and returns the watch even then.
 // Until the input is closed, QEMU cannot open the file for writing, and a device cannot be mounted.
 func (in *Input) watch(file *os.File, info fs.FileInfo, grace time.Duration) (*watch, error) {
-	w := &watch{file: file, info: info, grace: grace}
+	w := &watch{file: file, info: info, grace: grace, pinnable: !in.takesNoChecksum}
 	return w, in.startWatch(w)
 }
 
@@ -108,7 +109,11 @@ func (w *watch) refuseWriters() error {
 	if err := w.refuseLoopWriters(); err != nil {
 		return err
 	} else if writer != "" {
-		return fmt.Errorf("%s %s, so it may be unfinished; wait until its writer has closed it, or give --sha256", w.file.Name(), writer)
+		err := fmt.Errorf("%s %s, so it may be unfinished; wait until its writer has closed it", w.file.Name(), writer)
+		if w.pinnable {
+			err = fmt.Errorf("%w, or give --sha256", err)
+		}
+		return err
 	}
 	return w.behind.refuseWriters()
 }

@@ -45,7 +45,7 @@ func newLeafyImage(name string, numbers ...int) testImage {
 	newBuilder := func() *index.Builder {
 		return index.NewBuilder(func(_ piece.Name, stored []byte) error { m.pieces = append(m.pieces, stored); return nil })
 	}
-	var leaves []index.Part
+	var leaves []index.Reusable
 	for some := range slices.Chunk(numbers, leafPieces) {
 		leaf, length := newBuilder(), int64(0)
 		for _, n := range some {
@@ -55,7 +55,7 @@ func newLeafyImage(name string, numbers ...int) testImage {
 			length += piece.BlockSize
 		}
 		ref := piece.Ref{Name: must.Get(leaf.Finish(length)), Size: uint32(len(m.pieces[len(m.pieces)-1]))}
-		leaves, m.Size = append(leaves, index.Part{Range: index.Range{Offset: m.Size, Length: length}, Ref: ref, Leaf: true}), m.Size+length
+		leaves, m.Size = append(leaves, index.Reusable{Range: index.Range{Offset: m.Size, Length: length}, Ref: ref, Leaf: true}), m.Size+length
 	}
 	root := newBuilder()
 	root.Reuse(leaves)

@@ -93,7 +93,7 @@ type comparison struct {
 	reads        *boot.CommitReads
 }
 
-func (c comparison) kept(visit func(index.Part) error) error {
+func (c comparison) kept(visit func(index.Reusable) error) error {
 	if c.blank {
 		return nil
 	}
@@ -113,7 +113,7 @@ func (c comparison) data(visit func(index.Range) error) error {
 	defer c.reads.Extend()
 	defer c.clients.Visit()()
 	var at int64
-	if err := c.kept(func(part index.Part) error {
+	if err := c.kept(func(part index.Reusable) error {
 		from := at
 		at = part.End()
 		return c.dataWithin(from, part.Offset, visit)

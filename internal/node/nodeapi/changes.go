@@ -23,10 +23,10 @@ type Compare struct {
 
 // Changes is a disk as the parts of its image that it keeps, and the ranges to read from it. All else is zeros.
 type Changes struct {
-	Disk     Disk              `json:"disk"`
-	Revision string            `json:"revision"`
-	Kept     List[index.Part]  `json:"kept"`
-	Data     List[index.Range] `json:"data"`
+	Disk     Disk                 `json:"disk"`
+	Revision string               `json:"revision"`
+	Kept     List[index.Reusable] `json:"kept"`
+	Data     List[index.Range]    `json:"data"`
 }
 
 // Changes implements Node.

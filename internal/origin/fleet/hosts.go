@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"time"
 
+	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/dashboard"
@@ -36,7 +37,7 @@ func (f *Fleet) hotSets(r *http.Request, image string) (map[string]*originapi.Ho
 	if err != nil {
 		return nil, serve.Refused("%w", err)
 	}
-	answer, err := f.config.Resolve(r, originapi.Query{Name: ref.Name})
+	answer, err := f.config.Resolve(r, originapi.Query{Name: ref.Name, IndexVersion: index.Version})
 	if err != nil {
 		return nil, err
 	} else if err := ref.Check(answer.Record); err != nil || answer.Plan == (piece.Ref{}) {

@@ -2,13 +2,16 @@ package originapi
 
 import (
 	"time"
+
+	"swarmboot/internal/image/index"
+	"swarmboot/internal/image/store"
 )
 
 // The paths that operators' commands use.
 const (
 	PathList      = "/list"       // ListQuery -> catalog.Inventory
 	PathLookUp    = "/lookup"     // a name or a tag -> store.Record; "not found" only if the word can be bound
-	PathUsage     = "/usage"      // a name -> store.Usage
+	PathUsage     = "/usage"      // a name -> Usage
 	PathWho       = "/who"        // Who -> []KnownHost
 	PathMayForget = "/may-forget" // Forgetting -> nothing; fails if the member runs, or if force would split the farm
 	PathForget    = "/forget"     // Forgetting -> Forgotten
@@ -46,4 +49,10 @@ type Forgotten struct {
 	Origin bool `json:"origin"` // or a witness
 	// HistoryLost says that the farm refuses names, tags and changes until the operator accepts their loss.
 	HistoryLost bool `json:"history_lost,omitempty"`
+}
+
+// Usage is what an origin finds in an image's index.
+type Usage struct {
+	store.Usage
+	Parts []index.Part `json:"parts,omitempty"`
 }

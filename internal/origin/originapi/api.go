@@ -49,6 +49,8 @@ type Query struct {
 	By *catalog.Caller `json:"by,omitempty"`
 	// StaleOK asks for a name as the origin last knew it, if the log cannot confirm it at once.
 	StaleOK bool `json:"stale_ok,omitempty"`
+	// IndexVersion is the newest version of an index page that the caller reads. 0.6.0 leaves it out, and reads version 1.
+	IndexVersion int `json:"index_version,omitempty"`
 }
 
 // Answer is one origin's reply to a Query.

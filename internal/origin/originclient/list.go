@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
 )
@@ -28,9 +27,9 @@ func (c *Client) Survey(ctx context.Context, query originapi.ListQuery) (origina
 	return all, silent
 }
 
-// Usage asks the origins that hold an image, in turn, how much room it takes.
-func (c *Client) Usage(ctx context.Context, image originapi.Listing) (store.Usage, error) {
-	usage, err := askInTurn[store.Usage](ctx, c, image.Origins, originapi.PathUsage, image.Name)
+// Usage asks the origins that hold an image, in turn, how much room it takes, and for its parts.
+func (c *Client) Usage(ctx context.Context, image originapi.Listing) (originapi.Usage, error) {
+	usage, err := askInTurn[originapi.Usage](ctx, c, image.Origins, originapi.PathUsage, image.Name)
 	if err != nil {
 		err = fmt.Errorf("the stored size of %s is unknown, since no origin that holds it has answered: %w", image.Name, err)
 	}

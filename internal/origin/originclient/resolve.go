@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/profile"
 	"swarmboot/internal/origin/catalog"
@@ -47,7 +48,7 @@ func (c *Client) resolve(ctx context.Context, ref catalog.Ref, staleOK bool) (Im
 	if err := c.checkKeys(ctx); err != nil {
 		return Image{}, err
 	}
-	query := originapi.Query{Name: ref.Name, StaleOK: staleOK}
+	query := originapi.Query{Name: ref.Name, StaleOK: staleOK, IndexVersion: index.Version}
 	var before catalog.Pointer
 	if c.host != nil {
 		if err := c.host.ReadyToSpeak(); err != nil {

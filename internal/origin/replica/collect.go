@@ -9,6 +9,7 @@ import (
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
+	"swarmboot/internal/origin/originapi"
 )
 
 // KeepRoom tops up the store's reserve.
@@ -43,17 +44,21 @@ func (r *Replica) Gone(req *http.Request, digest piece.Name) (bool, error) {
 }
 
 // Usage compares an image with the other live ones. That looks up all of its pieces, so requests take turns.
-func (r *Replica) Usage(req *http.Request, name string) (store.Usage, error) {
+func (r *Replica) Usage(req *http.Request, name string) (usage originapi.Usage, _ error) {
 	if err := r.measuring.Acquire(req.Context(), 1); err != nil {
-		return store.Usage{}, err
+		return usage, err
 	}
 	defer r.measuring.Release(1)
 	image, err := r.config.Catalog.Image(name)
 	if err != nil {
-		return store.Usage{}, err
+		return usage, err
 	}
 	others := slices.DeleteFunc(slices.Concat(r.config.Catalog.Live()), func(other store.Record) bool { return other.Name == name })
-	return r.config.Store.Usage(req.Context(), image, others)
+	usage.Usage, err = r.config.Store.Usage(req.Context(), image, others)
+	if err == nil {
+		usage.Parts, err = index.New(r.config.Store, image.Digest, image.Size).Parts(req.Context(), piece.Need{})
+	}
+	return usage, err
 }
 
 // checkDigest fails unless a live image has a digest, or the store has a removed one with it.
