@@ -23,3 +23,8 @@ A publish that meets such rot now waits for that search before it reads its sour
 
 Five tests needed a piece to stay lost while a host could hold it. One failed because the origin had mended the index's root from the host, and so called its store readable again. They now keep the origins from the hosts, and check what they did before.
 `TestOriginsMendFromHostsWhatAllOfThemHaveLost` is the new case.
+
+## Only what the origin had
+
+At first the origin also asked for an image that only a VM told of, as after a restore from an older backup. It got the index's root and little else. `verify` and `backup` excuse such an image only while
+the store has nothing of it, so both failed until the disk was detached (N3210). The hosts are now asked only for an image that has a record or its root in the store.

@@ -64,6 +64,7 @@ func TestVerifyOwesARemovedImageOnlyWhileTheFarmKeepsIt(t *testing.T) {
 	o.expect(0, "", "attach", "rc", "--vm", "vm", "--data", o.Hosts[0].Data)
 	o.expect(0, "", "rm", "rc")
 	o.expect(0, "still in use", "gc") // which puts the host's use in the log
+	must.Pass(t, o.Hosts.Stop()) // or the origins would mend the image from it
 	must.Pass(t, o.Origins.Stop(), os.CopyFS(store, os.DirFS(o.Origins[0].Data)), os.Remove(filepath.Join(store, "images", "rc.json")))
 	movePacks := func(from, to string) {
 		must.Pass(t, os.MkdirAll(filepath.Join(to, "packs"), 0o700))
@@ -82,7 +83,7 @@ func TestVerifyOwesARemovedImageOnlyWhileTheFarmKeepsIt(t *testing.T) {
 	for _, origin := range o.Origins {
 		movePacks(origin.Data+".aside", origin.Data)
 	}
-	must.Pass(t, o.Origins.Start())
+	must.Pass(t, o.Up(t.Context()))
 	o.expect(0, "", "detach", "vm", "--data", o.Hosts[0].Data)
 	timeout.Until(t, "gc frees the image", func() bool {
 		stdout, _, _ := o.run("gc", "--json", "--grace", "0")

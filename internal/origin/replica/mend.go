@@ -34,7 +34,8 @@ func (r *Replica) mend(ctx context.Context, image duty, pieces int) {
 			break
 		}
 	}
-	if source == "" && r.fetchFromHosts(ctx, image.Record) {
+	// Hosts seldom have all of an image that the farm has lost, and a part of one would make a sound store fail its checks.
+	if source == "" && (image.recorded || r.config.Store.Has(image.Digest)) && r.fetchFromHosts(ctx, image.Record) {
 		source = "the hosts"
 	}
 	if source == "" {
