@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -33,12 +32,16 @@ type builder struct {
 	succeeded bool
 }
 
-// newBuilder refuses a command that does not follow --, so that a second file's name is never run by mistake.
-func newBuilder(e *env, line *kong.Context, command []verbatim, options source.Options) (*builder, error) {
-	b := &builder{env: e, args: jobCommand(command).parsed().Args, file: options.Path}
-	if typed := line.Args[:len(line.Args)-len(command)]; typed[len(typed)-1] != "--" {
-		return nil, wrongValue{errors.New("publish takes one image; a command that builds it comes last, after --")}
+// Validate refuses a builder that does not follow --, so that a second file's name is never run by mistake.
+func (c *publishCommand) Validate(line *kong.Context) error {
+	if len(c.Builder) > 0 && line.Args[len(line.Args)-len(c.Builder)-1] != "--" {
+		return fmt.Errorf("it takes one image, and a command that builds it comes last, after --: unexpected argument %s", c.Builder[0])
 	}
+	return c.releaseFlags.Validate(line)
+}
+
+func newBuilder(e *env, _ *kong.Context, command []verbatim, options source.Options) (*builder, error) {
+	b := &builder{env: e, args: jobCommand(command).parsed().Args, file: options.Path}
 	_, err := exec.LookPath(b.args[0])
 	if err := cmp.Or(err, options.CheckBuildable()); err != nil {
 		return nil, wrongValue{err}
