@@ -17,6 +17,7 @@ import (
 
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/publish"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/platform/vfs"
@@ -173,35 +174,46 @@ func (i *interval) publishNext(ctx context.Context) int {
 
 func (i *interval) rotReusedPiece(m *machine) error { return i.rotReused(firstReused)(m) }
 
-// rotReused damages the first or the last piece of the first release whose surroundings the next one has too, so that both are cut alike there.
+// rotReused damages the first or the last of the first release's pieces that the next one has too.
 func (i *interval) rotReused(which int) func(*machine) error {
 	return func(m *machine) error { return i.rotOn(m, which) }
 }
 
 func (i *interval) rotOn(m *machine, which int) error {
-	const margin = 2 * piece.MaxPlain
-	old, next := must.Get(io.ReadAll(i.newest().reader())), must.Get(io.ReadAll(i.next.reader()))
-	s := must.Get(store.Open(vfs.OS, m.Data))
+	// Equal surroundings do not make equal cuts, so only a publish can tell what is reused.
+	scratch := i.t.TempDir()
+	must.Get(publish.Run(i.t.Context(), publish.Config{Stream: i.next.reader(), Name: i.next.name, Store: scratch, Codec: piece.LZ4}))
+	next, s := must.Get(store.Open(vfs.OS, scratch)), must.Get(store.Open(vfs.OS, m.Data))
+	defer next.Close()
 	defer s.Close()
+	finder := must.Get(next.NewFinder(i.t.Context()))
+	defer finder.Close()
 	first := must.Get(s.Image("rc0"))
-	entries, err := index.New(s, first.Digest, first.Size).Lookup(i.t.Context(), piece.Need{}, nil, 0, first.Size)
+	entries := must.Get(index.New(s, first.Digest, first.Size).Lookup(i.t.Context(), piece.Need{}, nil, 0, first.Size))
 	if which == lastReused {
 		slices.Reverse(entries)
 	}
-	var stored []byte
 	for _, e := range entries {
-		if stored == nil && e.Offset > margin && bytes.Contains(next, old[e.Offset-margin:min(first.Size, e.Offset+margin)]) {
-			stored = must.Get(s.Read(e.Ref.Name))
+		stored := must.Get(s.Read(e.Ref.Name))
+		if finder.Find(store.Describe(must.Get(piece.Decode(make([]byte, piece.BufferSize), stored))))[0].Held {
+			return m.rotCopies(stored)
 		}
 	}
+	return errors.New("no piece is reused")
+}
+
+// rotCopies damages a piece in each of an origin's packs that has it.
+func (m *machine) rotCopies(stored []byte) error {
+	outcome := errors.New("no pack has the piece")
 	for _, path := range must.Get(filepath.Glob(filepath.Join(m.Data, "packs", "*"))) {
 		pack := must.Get(os.ReadFile(path))
-		if at := bytes.Index(pack, stored); stored != nil && at >= 0 {
+		if at := bytes.Index(pack, stored); at >= 0 {
 			pack[at+len(stored)/2]++
-			return os.WriteFile(path, pack, 0)
+			must.Do(os.WriteFile(path, pack, 0))
+			outcome = nil
 		}
 	}
-	return errors.Join(err, errors.New("no piece is reused"))
+	return outcome
 }
 
 func (i *interval) readAll() {
