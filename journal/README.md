@@ -42,11 +42,13 @@ Entries from before 0.7.0 name scripts in `test/known`. Those are now in `test/s
 | [busy-full-links](busy-full-links.md) | While reads wait on a host, its allowance for starvation no longer hides that its link is full. | Yes. |
 | [origin-pacing](origin-pacing.md) | An origin goes on pacing its network card, which halves the worst read of 240 hosts. | Yes. |
 | [gathering](gathering.md) | Requests to an origin gather while its link has a queue, and packs are not read ahead. | Yes. |
-| [inlets](inlets.md) | Letting only 40 hosts ask the origins, reading cached pieces unannounced, and the floors of a cold storm. | Inlets and the unannounced reads were taken out again. The floors stand. |
+| [inlets](inlets.md) | Sealing a piece once, and relaying it unopened | It saved no processor time, and a revoked host could have read pieces from the wire. | [stripes](stripes.md) | 3aaa6952 |
+| Letting only 40 hosts ask the origins, reading cached pieces unannounced, and the floors of a cold storm. | Inlets and the unannounced reads were taken out again. The floors stand. |
 | [farm-costs](farm-costs.md) | Small rows are pooled to bound a host's links, and an origin does not hash what it sends. | Yes, but unused links now close after 10 s. [overload](overload.md) and [starvation](starvation.md) correct its guesses about 1,000 nodes. |
 | [cold-store](cold-store.md) | In a storm, an origin reads its disk directly, on one thread and into huge pages. | Yes. |
 | [roster](roster.md) | Each host holds one open request to each origin, which carries the roster. | Yes. Since [roster-differences](roster-differences.md) it carries only what changed. |
 | [roster-differences](roster-differences.md) | A host checks in with checksums of its roster, and returning hosts are not told of each other. | Yes. |
+| [stripes](stripes.md) | An empty site routes what is read together through one delegate, and links seal a piece as one record. It has a cold host's floor. | Yes, but its targets are missed. |
 | [connections](connections.md) | One package accepts and dials all connections, and strangers get a fixed share of descriptors. | Yes. |
 | [addresses](addresses.md) | A host ranks its addresses, offers several, chooses again when the network changes, and keeps its ID unless it could be a clone. | Yes. |
 | [drain](drain.md) | A draining host counts as down while it has VMs, and then leaves the grid. | Yes. |
@@ -88,8 +90,9 @@ Entries from before 0.7.0 name scripts in `test/known`. Those are now in `test/s
 | [filling-hosts](filling-hosts.md) | One placer fills hosts with whole images, and the origins tell it when to wait. | Yes. [earning-placement](earning-placement.md) says which images. |
 | [joins](joins.md) | After a join, a host deals only with the pieces that change hands. | Yes. |
 | [earning-placement](earning-placement.md) | A host places the line of releases that it follows and images with many jobs, and trickles if the farm is never quiet. | Yes. |
-| [slow-filling](slow-filling.md) | Warming a farm took over twice as long as in 0.4.0, and reading the code gave three suspects. | Open: it does not show on up to 40 hosts. |
-| [root-shares](root-shares.md) | Every host fetches the pieces of an upload for which it is the root. | Yes. |
+| [slow-filling](slow-filling.md) | Warming a farm took over twice as long as in 0.4.0, and reading the code gave three suspects. | In part. [first-uploads](first-uploads.md) has filling wait for shares, which was not tried on separate machines. |
+| [root-shares](root-shares.md) | Every host fetches the pieces of an upload for which it is the root. | Yes, but [first-uploads](first-uploads.md) took out its delays. |
+| [first-uploads](first-uploads.md) | Unused hosts fill themselves during a first upload, an origin paces by the queue on its way out, and filling waits for shares. | Yes. |
 | [commits-stay-put](commits-stay-put.md) | Hosts do not fetch a commit unasked, and "warm" means on the disk. | Yes. |
 
 | A design that lost | Why | Entry | Commit |
