@@ -23,7 +23,8 @@ The draft only answers that reading's questions, so no rule of the draft can cha
 
 A builder can exit with 0 while its child still writes. Ending that child, as `run` does, would leave half a file with no writer, which the proof accepts.
 Refusing every leftover would refuse builders that start an agent. So `publish` waits while leftovers live and the file has changed within 5 s. It then ends them, and
-fails if one had the file open for writing, or if the file has changed again. A child that sleeps for longer and would have written afterwards is ended, and the file is published as it stands.
+fails if one had the file open for writing, or if the file has changed again. It also fails if one is still in the publish's session, as a forgotten `&` is and an agent is not.
+At first such a job was only ended, and the half that it had written got the name (N3230). A daemon that is quiet for 5 s and would have written afterwards is still ended, and the file is published as it stands.
 
 ## Results
 

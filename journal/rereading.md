@@ -122,5 +122,6 @@ The first arrangement of three origins had them start at 0, the end and the midd
 `TestNoNameIsSpentOverRot` in the history check rots pieces where each origin begins and ends. It holds the publish up, runs `gc` and `backup`, and kills the publisher and origins. With origins planted that each leave the reading to the other, it reports the spent name.
 `TestRotSpendsNoNameWhileOnlyOneOriginIsUpgraded` does the like with one origin of 0.6.0.
 
-The planted case failed once on crowded cores, and its message was lost. It then passed 37 times, so the cause is not known. The rotten piece was really reused with each of 40 seeds. Two other readings could have found the rot that the bug must
-miss: the making of recipes, and the proof's slow path after any loss. The planted build now has neither.
+The planted case failed once, and then passed 37 times. The cause was its set-up (N3231), which took a piece for reused if the next release had its surroundings. With 5 seeds of 250, such as 534610515,
+the last such piece was cut otherwise, so the bug had no rot to miss. The set-up now publishes the next release into a scratch store, and looks there. We had first suspected two other readings that could find the rot:
+the making of recipes, and the proof's slow path after any loss. The planted build has neither.

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/alecthomas/kong"
+	"golang.org/x/sys/unix"
 
 	"swarmboot/internal/image/source"
 	"swarmboot/internal/job/supervisor"
@@ -18,7 +20,7 @@ import (
 )
 
 const (
-	// leftoverPatience is how long a builder's leftovers must leave its file alone before they count as having no part in it.
+	// leftoverPatience is how long a builder's leftovers must leave its file alone before they are ended.
 	leftoverPatience = 5 * time.Second
 	leftoverPoll     = 20 * time.Millisecond
 )
@@ -91,6 +93,8 @@ func (b *builder) awaitLeftovers(ctx context.Context, leftovers func() []process
 		switch {
 		case len(running) == 0:
 			return state, nil
+		case time.Since(since) > leftoverPatience && slices.ContainsFunc(running, isBackgroundJob):
+			return state, errors.New("a background job has not ended")
 		case time.Since(since) > leftoverPatience:
 			b.log.Warn("the builder has left processes behind, which held up the publish and are ended now", "count", len(running), "first", running[0].Name())
 			return state, source.RefuseWriters(b.file)
@@ -98,6 +102,14 @@ func (b *builder) awaitLeftovers(ctx context.Context, leftovers func() []process
 			return state, ctx.Err()
 		}
 	}
+}
+
+// isBackgroundJob tells a part of the build, which may write however long it has been quiet, from an agent or a daemon.
+// Those take a session of their own. In doubt it is the first, since a refusal spends no name.
+func isBackgroundJob(leftover process.ID) bool {
+	ours, _ := unix.Getsid(0) // which cannot fail
+	theirs, err := unix.Getsid(leftover.PID)
+	return err != nil || theirs == ours
 }
 
 // advise spares the user a second build.

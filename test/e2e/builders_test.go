@@ -72,6 +72,17 @@ func TestOnlyAFinishedBuildGetsAName(t *testing.T) {
 	o.expectImage("a", "whole")
 }
 
+// N3230: a background job that was quiet for 5 s was ended, and the half that it had written got the name. An agent has left the session.
+func TestAQuietBackgroundJobOfABuilderSpendsNoName(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t, 1).up()
+	o.image("whole", "gen:16MiB")
+	const publish = "publish disk.raw --name a"
+	o.fails(publish+o.script("forgets", "head -c 1M whole >disk.raw; (sleep 600; cat whole >disk.raw) &"), 1, "still at work on disk.raw")
+	o.run(publish + o.script("agent", "setsid sh -c 'touch detached; sleep 600' &\n"+awaitFile("detached")+"cp whole disk.raw"))
+	o.expectImage("a", "whole")
+}
+
 func TestABuilderEndsWithItsPublish(t *testing.T) {
 	t.Parallel()
 	o := newOperator(t, 1).up()

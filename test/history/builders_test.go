@@ -3,6 +3,7 @@ package history
 import (
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"swarmboot/test/history/check"
@@ -14,11 +15,12 @@ const draftScript = `(head -c 4k /dev/zero && head -c 252k /dev/urandom) >"$1" &
 
 // publishBuilt publishes an image as a builder writes it. Half of the time, a builder that is killed comes first.
 func (f *farm) publishBuilt(c check.Command, image *image, flags []string) (result, int) {
-	file := must.Get(os.CreateTemp(binaries.dir, "*.raw"))
-	must.Do(file.Close())
-	defer os.Remove(file.Name())
+	// This process never opens the file, since another command's process could inherit it, and count as its writer.
+	folder := must.Get(os.MkdirTemp(binaries.dir, "build"))
+	defer os.RemoveAll(folder)
+	file := filepath.Join(folder, "disk.raw")
 	args := func(ending string) []string {
-		return slices.Concat([]string{file.Name()}, flags, []string{"--", "sh", "-c", draftScript + ending, "builder", file.Name()})
+		return slices.Concat([]string{file}, flags, []string{"--", "sh", "-c", draftScript + ending, "builder", file})
 	}
 	if rand.IntN(2) == 0 {
 		doomed := c
