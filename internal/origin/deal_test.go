@@ -1,14 +1,21 @@
 package origin
 
 import (
+	"bytes"
+	"context"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"swarmboot/internal/image/publish"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/platform/vfs"
+	"swarmboot/internal/platform/vfs/crashfs"
+	"swarmboot/internal/upload"
 	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 )
@@ -63,5 +70,50 @@ func TestAnotherOriginsReadingLapsesWithItsLease(t *testing.T) {
 		if must.Pass(t, d.listener.ReadyDealt(t.Context(), d.record)); !d.foundRot() {
 			t.Error("the origin has not read the image itself")
 		}
+	})
+}
+
+// A finishingUpload does something once every piece has been found or added.
+type finishingUpload struct {
+	*upload.Upload
+	first func()
+}
+
+func (u finishingUpload) Finish(ctx context.Context, r store.Record) (store.Record, error) {
+	u.first()
+	return u.Upload.Finish(ctx, r)
+}
+
+// N3232: under --min-origins, an origin's word had a name bound although the publish had dropped that origin since, and the other's copy was rotten.
+func TestADroppedOriginsReadingSpendsNoName(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := planFarm(t, 2, 0)
+		dropped, left := r.origins[0], r.origins[1]
+		left.disk, left.dir = vfs.OS, filepath.Join(t.TempDir(), "store")
+		t.Cleanup(r.stop)
+		r.start()
+		client, record := r.client(keys.Publisher), r.publish("rc1", firstRelease)
+		left.rot()
+		readAndFail := func() {
+			must.Pass(t, client.Upload(dropped.addr, originapi.UploadOf(dropped.uploads.Leases()[0])).ReadyDealt(t.Context(), record))
+			time.Sleep(time.Second)
+			dropped.failOn(func(op crashfs.Op) bool { // at the end of its checks, by when the other has passed its own
+				fails := op.Kind == crashfs.SyncDir && filepath.Base(op.Path) == "packs"
+				if fails {
+					time.Sleep(time.Second)
+				}
+				return fails
+			})
+		}
+		_, err := publish.Run(t.Context(), publish.Config{Stream: bytes.NewReader(firstRelease), Name: "rc2",
+			To: func(ctx context.Context) (publish.Destination, error) {
+				u, err := upload.Start(ctx, client, upload.Options{Least: 1, Name: "rc2", RereadLater: true, Bootable: func(store.Record) {
+					if !left.hasData(record) {
+						t.Error("the name is spent, and the origin that is left lacks the image")
+					}
+				}})
+				return finishingUpload{u, readAndFail}, err
+			}})
+		must.Pass(t, err)
 	})
 }

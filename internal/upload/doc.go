@@ -9,7 +9,8 @@
 //
 // To reread, each origin reads from its device every piece of the image that it has not just written, and mends what it can from
 // the others. In one stage it does most of that while it answers Find. To deal that, the origins reread side by side and tell
-// each other what they have read, and the first to know of a sound copy of every piece says so. A commit has one stage, since a failed one must share
+// each other what they have read, and the first to know of a sound copy of every piece says so. If the upload has dropped an origin,
+// each of the others must read everything before the binding. A commit has one stage, since a failed one must share
 // nothing. So has a name that is bound already, and a source that could not be read again for a piece that proves to be damaged.
 //
 // An early upload puts its pieces in a spool on the disk, so that the link does not hold up the digest. The spool drains to the

@@ -104,28 +104,28 @@ func (u *Upload) prepare(r store.Record) error {
 	if err := u.ready(r, originapi.Whole); err != nil {
 		return err
 	}
-	return awaitRereading()
+	err := awaitRereading()
+	if len(u.remaining().Origins()) < len(u.origins) { // Any verdict may rest on what a dropped origin has read.
+		return u.ready(r, originapi.Sound)
+	}
+	return err
 }
 
 // dealRereading has the origins share the rereading. await returns once one of them knows that each piece has a sound copy on
-// some origin, from which the others can mend theirs. The word of an origin that is dropped by then does not count.
+// some origin, from which the others can mend theirs.
 func (u *Upload) dealRereading(r store.Record) (await func() error) {
-	type verdict struct {
-		origin string
-		err    error
-	}
 	origins := u.remaining().Origins()
-	verdicts := make(chan verdict, len(origins))
+	verdicts := make(chan error, len(origins))
 	for _, origin := range origins {
-		u.background.Go(func() { verdicts <- verdict{origin, u.lease(origin).ReadyDealt(u.dealWith(u.ctx, origin), r)} })
+		u.background.Go(func() { verdicts <- u.lease(origin).ReadyDealt(u.dealWith(u.ctx, origin), r) })
 	}
 	return func() (failures error) {
 		for range origins {
-			v := <-verdicts
-			if v.err == nil && u.remaining().Has(v.origin) {
+			err := <-verdicts
+			if err == nil {
 				return nil
 			}
-			failures = errors.Join(failures, v.err)
+			failures = errors.Join(failures, err)
 		}
 		return cmp.Or(context.Cause(u.ctx), repairable(failures))
 	}
