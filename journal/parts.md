@@ -24,11 +24,13 @@ walk that tree, and none of them was changed.
 A part moves if another is added before it in the order of names. None of the other choices was built or timed.
 
 Two readers of an index take pieces over into a new image, and a disk may be larger than 256 GiB. So `Unchanged`, for a commit, and the
-base of an overlay both stop at the disk's end. The test gives both a disk of 2 TiB.
+base of an overlay both stop at the disk's end. The test gives both a disk of 2 TiB. It fails without the commit's bound, but
+passes without the base's, which is only a second guard.
 
 ## Programs of 0.6.0
 
-They cannot parse the root, so they serve none of the image's bytes, and their `gc` refuses to start. But a node reads no page when it attaches,
+They cannot parse the root, so they serve none of the image's bytes. Their `gc` refuses to start, their `verify` calls the image damaged, and
+their `backup` fails. But a node reads no page when it attaches,
 so its guest would have met the refusal as failing reads. A lookup therefore states the newest page that its program reads, and the origin
 refuses an image with parts to one that states none. A host of 0.6.0 that attaches from memory, while no origin answers, still gets only
 failing reads.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -236,17 +237,33 @@ func TestTheLastReleaseRefusesAnImageWithParts(t *testing.T) {
 	today.eventually(today.publishLine("snap", files) + " --min-origins 1 --to " + o.Origins[:1].Addrs())
 	_, _ = today.try("gc --grace 0") // It may refuse, and must free nothing of the image.
 	u.install(slices.Concat(o.Origins[1:], o.Witnesses))
-	today.eventually(today.publishLine("snap", files))
+	today.eventually("images --check")
 
 	old.fails("attach snap --vm refused", 1, "has parts")
 	old.fails("export snap refused", 1, "has parts")
 	expect(t, dial(t, old.run("attach plain --vm plain")), 0, plain)
 	expect(t, dial(t, today.run("attach snap --vm snap")), 0, files[""])
 	today.exports("snap", files)
+}
 
-	today.run(today.publishLine("snap", files) + " --origins none --store own")
-	if _, err := old.try("gc --origins none --store own --grace 0"); err == nil {
-		t.Error("the last release has collected a store whose index it cannot read")
-	}
-	today.run("verify --origins none --store own", " 0 damaged")
+func TestAnOriginOfTheLastReleaseFreesNoPieceOfAnImageWithParts(t *testing.T) {
+	t.Parallel()
+	o := operatorOf(t, rig.Config{Bin: rigtest.Release(t, lastRelease), Hosts: 2, Origins: 1})
+	old, today, files := o.on(o.Hosts[0]), o.on(o.Hosts[1]), someFiles()
+	o.Hosts[1].Bin = rigtest.Binary(t)
+	today.run(today.publishLine("snap", files) + " --origins none --store " + o.Origins[0].Data)
+	must.Pass(t, o.Origins.Start())
+	old.eventually("images", "snap")
+	old.until("gc meets the image's root", func() bool {
+		said, err := old.try("gc --grace 0")
+		if err == nil {
+			t.Fatalf("it has collected a store whose index it cannot read: %s", said)
+		}
+		return strings.Contains(err.Error(), "version 2")
+	})
+	must.Pass(t, o.Origins.Stop())
+	o.Origins[0].Bin = rigtest.Binary(t)
+	must.Pass(t, o.Origins.Start())
+	today.eventually("inspect snap")
+	today.exports("snap", files)
 }
