@@ -42,7 +42,7 @@ func (c *publishCommand) Validate(line *kong.Context) error {
 	return c.releaseFlags.Validate(line)
 }
 
-func newBuilder(e *env, _ *kong.Context, command []verbatim, options source.Options) (*builder, error) {
+func newBuilder(e *env, command []verbatim, options source.Options) (*builder, error) {
 	b := &builder{env: e, args: jobCommand(command).parsed().Args, file: options.Path}
 	_, err := exec.LookPath(b.args[0])
 	if err := cmp.Or(err, options.CheckBuildable()); err != nil {

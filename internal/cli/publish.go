@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/alecthomas/kong"
 	"github.com/vbauerster/mpb/v8"
 	"github.com/vbauerster/mpb/v8/decor"
 	"golang.org/x/term"
@@ -54,7 +53,7 @@ type publishCommand struct {
 	Warm bool `help:"With --to: have every host fetch its share meanwhile, and move the tags and return only when every rack holds the image."`
 }
 
-func (c *publishCommand) Run(e *env, line *kong.Context) error {
+func (c *publishCommand) Run(e *env) error {
 	audience := originapi.Followers
 	if c.Warm {
 		audience = originapi.Everyone
@@ -87,7 +86,7 @@ func (c *publishCommand) Run(e *env, line *kong.Context) error {
 	if len(c.Builder) == 0 {
 		return c.publish(e, input, options)
 	}
-	b, err := newBuilder(e, line, c.Builder, input.Options)
+	b, err := newBuilder(e, c.Builder, input.Options)
 	if err != nil {
 		return err
 	}
