@@ -78,6 +78,13 @@ type collection struct {
 	swept   bool          // a pack has been deleted
 }
 
+// A heldUp is what a collection that ErrPublishing has ended leaves to its repeat.
+type heldUp struct {
+	done Report
+	// retired can no longer be marked if the removed images' pages have gone, and would pass for an upload.
+	retired rowSet
+}
+
 // A share is what a collection makes of one pack.
 type share struct {
 	*pack
@@ -89,6 +96,7 @@ type share struct {
 	claimed   int64 // bytes that belong to an image, even a removed one
 	doubted   bool  // it may hold a needed piece that has no sound copy
 
+	copied  bool // its live pieces are in a new pack too
 	spared  bool // under guard.mu: a publish has come to rely on a piece that was to go with it
 	deleted bool
 }
@@ -129,16 +137,25 @@ func (s *Store) Collect(ctx context.Context, plan Plan) (Report, error) {
 		}
 		release()
 	}
-	c := &collection{Store: s, plan: plan, whole: true}
+	earlier := cmp.Or(s.heldUp.Load(), &heldUp{})
+	c := &collection{Store: s, plan: plan, whole: true, retired: rowSet{}}
+	c.retired.addAll(earlier.retired)
 	for _, step := range []func(context.Context) error{c.mark, c.chooseCopies, c.doubtPacks, c.choosePacks} {
 		if err := step(ctx); err != nil {
 			return Report{}, err
 		}
 	}
-	if !plan.DryRun {
-		err = c.sweep(ctx)
+	if plan.DryRun {
+		return c.report(Report{}), nil
 	}
-	return c.report(), err
+	err = c.sweep(ctx)
+	report := c.report(earlier.done)
+	s.heldUp.Store(nil)
+	if errors.Is(err, ErrPublishing) {
+		s.heldUp.Store(&heldUp{report, c.retired})
+	}
+	report.Freed = max(0, report.Freed) // a pack may have been copied, and then spared
+	return report, err
 }
 
 // awaitGap locks the content.
@@ -360,18 +377,20 @@ func (c *collection) choosePacks(ctx context.Context) error {
 	return c.postGuard(ctx)
 }
 
-func (c *collection) report() Report {
-	r := Report{Images: c.first.freed, Spared: c.first.spared, Kept: c.table.bytes}
+// report adds what has been done, or in a dry run what would be, to the work of the earlier tries.
+func (c *collection) report(r Report) Report {
+	r.Images, r.Spared, r.Kept = c.first.freed, c.first.spared, c.table.bytes
 	for _, p := range c.doomed {
-		if p.spared {
-			continue
+		goes, freed := p.deleted || c.plan.DryRun && !p.spared, int64(0)
+		if goes {
+			r.Deleted, freed = r.Deleted+1, p.size
 		}
-		r.Deleted, r.Freed = r.Deleted+1, r.Freed+p.size-p.rewrittenBytes()
-		if p.liveRows > 0 {
-			r.Rewritten++
+		if p.liveRows > 0 && (goes || p.copied) {
+			r.Rewritten, freed = r.Rewritten+1, freed-p.rewrittenBytes()
 		}
+		r.Freed += freed
 		if p.number != 0 {
-			r.Kept -= p.size - p.rewrittenBytes()
+			r.Kept -= freed
 		}
 	}
 	return r

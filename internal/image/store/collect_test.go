@@ -240,3 +240,41 @@ func TestStoreMatchesAModel(t *testing.T) {
 		})
 	})
 }
+
+// N3211: the report had only the work of the last try, and that try took what was left of the removed image for an upload.
+func TestARepeatedCollectionReportsAllThatItHasFreed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		plain, _, _ := halfRemovedAndSaved(t, crashfs.New(1))
+		want := collect(t, plain).Freed
+		for moment := 2; ; moment++ {
+			s, _, kept := halfRemovedAndSaved(t, crashfs.New(1))
+			before, plan, calls, unpin := packBytes(t, s), freeRemoved(s), 0, func() {}
+			plan.Named = func() []Record {
+				if calls++; calls == moment && !s.content.isHeld() {
+					unpin = must.Get(s.Pin(t.Context()))
+				}
+				return nil
+			}
+			report, err := s.Collect(t.Context(), plan)
+			unpin()
+			if errors.Is(err, ErrPublishing) {
+				report, err = s.Collect(t.Context(), plan)
+			}
+			must.Pass(t, err)
+			kept.mustBeWhole(t, s)
+			// It reckons with a footer for each rewritten pack, although several may share a new one.
+			if freed := before - packBytes(t, s); report.Freed > freed || report.Freed < freed-int64(report.Rewritten*footerBytes) {
+				t.Errorf("held up at call %d, gc freed %d bytes, and reports %+v", moment, freed, report)
+			}
+			if report.Freed < want*9/10 {
+				t.Errorf("held up at call %d, gc freed %d bytes of %d", moment, report.Freed, want)
+			}
+			if again := collect(t, s); again.Freed != 0 {
+				t.Errorf("the next gc reports %+v", again)
+			}
+			if calls < moment {
+				return
+			}
+		}
+	})
+}

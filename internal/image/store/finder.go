@@ -65,15 +65,19 @@ type nominee struct {
 
 // Find reads from the device the pieces that may have each content, until one does.
 // It is safe for concurrent use, and quickest for hundreds at once.
-func (f *Finder) Find(contents ...Content) []Found { return f.find(contents, false) }
+func (f *Finder) Find(contents ...Content) []Found { return f.find(contents, false, nil) }
 
 // find takes the word of a row's attestation if byAttestation is set, and then reads only the pieces that have no sums or are suspect.
-func (f *Finder) find(contents []Content, byAttestation bool) []Found {
+// It notes the packs that it looks in, unless lookedIn is nil.
+func (f *Finder) find(contents []Content, byAttestation bool, lookedIn map[uint32]bool) []Found {
 	buf := piece.NewBuffer(piece.BufferSize)
 	defer piece.Recycle(buf)
 	finds, round := make([]Found, len(contents)), make([]nominee, 0, len(contents))
 	nominate := func(asked int, e entry) {
 		round = append(round, nominee{asked: asked, entry: e, place: f.table.packs[e.pack].rowAt(e.row)})
+		if lookedIn != nil {
+			lookedIn[e.pack] = true
+		}
 	}
 	try := func() {
 		f.readRows(round, buf, byAttestation)

@@ -54,8 +54,8 @@ func (s *Store) NewKeepingFinder(ctx context.Context) (*KeepingFinder, error) {
 // Find is a Finder's. The pieces that are held stay. After a failure it finds nothing, which only costs time.
 func (f *KeepingFinder) Find(contents ...Content) []Found {
 	for {
-		finder := f.finder.Load()
-		finds := finder.Find(contents...)
+		finder, packs := f.finder.Load(), map[uint32]bool{}
+		finds := finder.find(contents, false, packs)
 		var records []byte
 		for _, found := range finds {
 			if k := keyOf(found.Ref.Name); found.Held {
@@ -63,7 +63,7 @@ func (f *KeepingFinder) Find(contents ...Content) []Found {
 			}
 		}
 		f.keep(records)
-		if current, err := f.confirm(finder, contents); err != nil {
+		if current, err := f.confirm(finder, packs); err != nil {
 			return make([]Found, len(contents))
 		} else if current {
 			return finds
@@ -71,18 +71,10 @@ func (f *KeepingFinder) Find(contents ...Content) []Found {
 	}
 }
 
-// confirm reports whether the packs in which a finder looks for some contents outlast every collection that has begun.
+// confirm reports whether the packs in which a finder has looked outlast every collection that has begun.
 // If they do not, it replaces the finder.
-func (f *KeepingFinder) confirm(finder *Finder, contents []Content) (current bool, _ error) {
-	packs := map[uint32]bool{}
-	err := finder.table.search(query{part: byHint}, len(contents), func(i int) key { return contents[i].Hint }, func(_ int, rows entries) {
-		for _, row := range rows {
-			packs[row.pack] = true
-		}
-	})
-	if err != nil {
-		return false, err
-	} else if len(packs) == 0 {
+func (f *KeepingFinder) confirm(finder *Finder, packs map[uint32]bool) (current bool, _ error) {
+	if len(packs) == 0 {
 		return true, nil
 	}
 	if f.store.content.isHeld() {

@@ -2,7 +2,9 @@ package store
 
 import (
 	"errors"
+	"io/fs"
 	"os"
+	"strings"
 	"testing"
 
 	"swarmboot/internal/platform/vfs"
@@ -67,5 +69,40 @@ func TestAPublisherOfAnotherProcessReliesOnNothingThatGCHasFreed(t *testing.T) {
 	must.Get(origin.Collect(t.Context(), freeRemoved(origin)))
 	if finds := finder.Find(kept, freed); !finds[0].Held || finds[1].Held {
 		t.Errorf("of a piece that was kept and one that was freed, it finds %+v", finds)
+	}
+}
+
+// beforeKeeping acts when a KeepingFinder has found its first pieces, and has yet to tell gc.
+type beforeKeeping struct {
+	vfs.FS
+	act func()
+}
+
+func (b beforeKeeping) OpenFile(path string, flag int, perm fs.FileMode) (vfs.File, error) {
+	if strings.HasSuffix(path, keepSuffix) && flag&os.O_CREATE != 0 {
+		b.act()
+	}
+	return b.FS.OpenFile(path, flag, perm)
+}
+
+// N3212: the finder asked the piece table again where it had looked, and a table that was made anew no longer had those packs.
+func TestAKeepingFinderNoticesADeletionBesideADamagedRun(t *testing.T) {
+	dir, old := t.TempDir(), newLeafyImage("old", numbers(0, 24, 1)...)
+	origin := must.Get(openWith(vfs.OS, dir, tinyLimits, true))
+	defer origin.Close()
+	must.Pass(t, old.publish(origin), origin.Remove("old"), settle(origin))
+	publisher := open(t, vfs.OS, dir)
+	publisher.fs = beforeKeeping{publisher.fs, func() {
+		collect(t, origin)
+		for _, name := range mustList(t, origin, tableDir) {
+			overwrite(t, vfs.OS, origin.path(tableDir, name), nil)
+		}
+	}}
+	finder := must.Get(publisher.NewKeepingFinder(t.Context()))
+	defer finder.Close()
+	if finder.Find(contentOf(old.pieces[0]))[0].Held {
+		t.Error("a piece that gc has freed counts as held")
+	} else if packBytes(t, origin) > 0 {
+		t.Error("gc has not freed the image")
 	}
 }

@@ -53,7 +53,7 @@ func (l *Lease) FindUnread(contents ...Content) []Found { return l.find(contents
 func (l *Lease) find(contents []Content, byAttestation bool) []Found {
 	l.store.collecting.RLock()
 	defer l.store.collecting.RUnlock()
-	finds := l.finder.find(contents, byAttestation)
+	finds := l.finder.find(contents, byAttestation, nil)
 	held := make([]key, 0, len(finds))
 	for _, found := range finds {
 		if found.Held {

@@ -130,7 +130,7 @@ func (s *Store) UnreadableRemoved() (map[string]error, error) {
 
 // mark takes the table, and unites the rows that the images and the publishes use.
 func (c *collection) mark(ctx context.Context) (err error) {
-	c.needed, c.retired, c.leased = rowSet{}, rowSet{}, rowSet{}
+	c.needed, c.leased = rowSet{}, rowSet{}
 	c.wholeSections, c.wholeImages = map[key]bool{}, map[piece.Name]bool{}
 	// The publishes come first, since one ends its lease only after its image has a name. The table comes last, to have all of their packs.
 	relied, err := c.reliances(map[*Lease]int{})

@@ -86,6 +86,7 @@ type Store struct {
 	leases     sync.Map     // set of *Lease
 	collecting sync.RWMutex // shared: a lease is answering; exclusive: pieces are being deleted
 	squeezed   atomic.Bool  // a collection has given up the reserve, and needs that room
+	heldUp     atomic.Pointer[heldUp]
 
 	sweeping folderLock // held by a collection
 	content  folderLock // shared: relies on stored pieces staying; exclusive: deletes them

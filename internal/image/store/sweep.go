@@ -110,6 +110,7 @@ func (c *collection) replace(ctx context.Context, packs []*share) error {
 	}
 	c.written = append(c.written, written...)
 	for p, live := range copied {
+		p.copied = true
 		if err := c.noteMoves(p, live); err != nil {
 			return err
 		}
