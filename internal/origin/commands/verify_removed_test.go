@@ -64,7 +64,8 @@ func TestVerifyOwesARemovedImageOnlyWhileTheFarmKeepsIt(t *testing.T) {
 	o.expect(0, "", "attach", "rc", "--vm", "vm", "--data", o.Hosts[0].Data)
 	o.expect(0, "", "rm", "rc")
 	o.expect(0, "still in use", "gc") // which puts the host's use in the log
-	must.Pass(t, o.Hosts.Stop()) // or the origins would mend the image from it
+	// The origins would mend the image from the host.
+	must.Pass(t, o.Hosts.Stop())
 	must.Pass(t, o.Origins.Stop(), os.CopyFS(store, os.DirFS(o.Origins[0].Data)), os.Remove(filepath.Join(store, "images", "rc.json")))
 	movePacks := func(from, to string) {
 		must.Pass(t, os.MkdirAll(filepath.Join(to, "packs"), 0o700))
