@@ -21,6 +21,10 @@ const (
 	maxPinned = 4 << 20
 	// typicalSize stands for a size that the caller did not know. It is about a boot's average.
 	typicalSize = 32 << 10
+	// A link that has waited for its turn is in TCP's slow start, where a batch takes up to slowStartTrips further round trips.
+	// maxSlowStart bounds the time that is put down to them, and so the queue that may hide behind it.
+	slowStartTrips = 3
+	maxSlowStart   = 60 * time.Millisecond
 )
 
 // Item is one piece to send.
@@ -54,8 +58,9 @@ type Link struct {
 	pinned  int                   // the bytes of Data in waiting
 	closed  bool
 
-	charged  int // this link's part of the window; it counts in Queue.inFlight unless stalled
-	batch    int // the part of that which was popped since the last Sent
+	charged  int  // this link's part of the window; it counts in Queue.inFlight unless stalled
+	batch    int  // the part of that which was popped since the last Sent
+	pressing bool // not all that was popped since then is idle work
 	sent     []sentBatch
 	unsentAt time.Duration // the first Tick since the link last took a piece that was ready for it; 0 if there was none
 	owing    bool          // it is in Queue.owing
@@ -67,6 +72,7 @@ type Link struct {
 type sentBatch struct {
 	charge int
 	at     time.Duration
+	idle   bool
 }
 
 // Close drops the link's requests.
@@ -232,6 +238,7 @@ func (l *Link) Pop() (item Item, ok bool) {
 		item = l.next((*line)[0].Urgency)
 	}
 	l.batch += item.charge
+	l.pressing = l.pressing || item.Urgency != piece.Idle
 	return item, true
 }
 
@@ -268,10 +275,12 @@ func (l *Link) Withdraw(item Item) {
 
 // Sent ends a batch. If it reports true, the caller must be asked for an ack.
 func (l *Link) Sent(now time.Duration) (wantsAck bool) {
+	idle := !l.pressing
+	l.pressing = false
 	if l.batch == 0 {
 		return false
 	}
-	l.sent, l.batch = append(l.sent, sentBatch{l.batch, now}), 0
+	l.sent, l.batch = append(l.sent, sentBatch{l.batch, now, idle}), 0
 	return true
 }
 
@@ -283,7 +292,11 @@ func (l *Link) got(now, stamp time.Duration) {
 	oldest := shift(&l.sent)
 	l.charge(-oldest.charge)
 	l.setStalled(l.overdue(now))
-	l.queue.window.Observe(now, l.path.Queued(now-oldest.at)-l.wayBack.Queued(now, stamp), l.path.Shortest())
+	back := l.wayBack.Queued(now, stamp)
+	if oldest.idle { // TCP's own acks wait on the way back too, which makes the way out look long. In a storm, no queue may hide behind that.
+		back += min(slowStartTrips*back, maxSlowStart)
+	}
+	l.queue.window.Observe(now, l.path.Queued(now-oldest.at)-back, l.path.Shortest())
 	l.queue.grant()
 }
 

@@ -218,18 +218,28 @@ func TestOnlyAQueueOnTheWayOutShrinksTheWindow(t *testing.T) {
 	for name, c := range map[string]struct {
 		out, back time.Duration
 		clock     func(time.Duration) time.Duration // the caller's
+		bulk      bool
 		shrinks   bool
 	}{
-		"on the way out":             {out: queue, clock: pace.Stamp, shrinks: true},
-		"on the way back":            {back: queue, clock: pace.Stamp},
-		"back, as the clock wraps":   {back: queue, clock: func(t time.Duration) time.Duration { return pace.Stamp(t + wrap - time.Hour - time.Second) }},
-		"back, from 0.6.0":           {back: queue, clock: func(time.Duration) time.Duration { return 0 }, shrinks: true},
-		"out, to a clock that drags": {out: queue, clock: func(t time.Duration) time.Duration { return pace.Stamp(t - t/10_000) }, shrinks: true},
+		"on the way out":           {out: queue, clock: pace.Stamp, shrinks: true},
+		"on the way back":          {back: queue, clock: pace.Stamp},
+		"back, as the clock wraps": {back: queue, clock: func(t time.Duration) time.Duration { return pace.Stamp(t + wrap - time.Hour - time.Second) }},
+		// N3320: slow start, behind an upload, kept the window at its least.
+		"back, that slow start meets": {out: 2 * queue, back: queue, clock: pace.Stamp},
+		"both ways, beyond that":      {out: 2 * queue, back: queue / 2, clock: pace.Stamp, shrinks: true},
+		"both ways, and long":         {out: 4 * queue, back: 2 * queue, clock: pace.Stamp, shrinks: true},
+		"both ways, in a storm":       {out: queue, back: queue, clock: pace.Stamp, bulk: true, shrinks: true},
+		"back, from 0.6.0":            {back: queue, clock: func(time.Duration) time.Duration { return 0 }, shrinks: true},
+		"out, to a clock that drags":  {out: queue, clock: func(t time.Duration) time.Duration { return pace.Stamp(t - t/10_000) }, shrinks: true},
 	} {
 		q, now := New(true), time.Duration(0)
 		l := q.Open(func() {})
+		urgency := piece.Idle
+		if c.bulk {
+			urgency = piece.Bulk
+		}
 		trip := func(out, back time.Duration) {
-			push(l, 0, piece.Idle)
+			push(l, 0, urgency)
 			l.Pop()
 			l.Sent(now)
 			stamp := c.clock(now + out + time.Millisecond)
