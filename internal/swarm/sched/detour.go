@@ -67,8 +67,9 @@ func (s *Scheduler) isGateway(p *peer, ownHops grid.Rank) bool {
 }
 
 // gateway returns one that the fetch has yet to ask, if this host is cut off. Pieces are spread over all that are equally near.
+// An origin that is due a trial comes first, since nothing else ends a detour.
 func (s *Scheduler) gateway(f *fetch) *peer {
-	if !s.cutOff() {
+	if !s.cutOff() || s.originLeft(f) {
 		return nil
 	}
 	hops := s.hops()
