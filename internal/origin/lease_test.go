@@ -235,6 +235,30 @@ func TestGCKeepsAnImageWhoseNameIsBeingBound(t *testing.T) {
 	})
 }
 
+// N3213: the plan left out the images whose records the origin had last seen, and the store those whose records were gone.
+func TestGCKeepsAnImageWhoseRecordHasJustGone(t *testing.T) {
+	for _, state := range []string{"live", "in the trash"} {
+		t.Run(state, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				r, image := newRig(t, 1), randomImage(1, 4<<20)
+				r.publish("old", image)
+				s, record := r.origins[0], r.publish("part", image[:1<<20])
+				must.Pass(t, r.remove("old"))
+				if state != "live" {
+					must.Pass(t, r.remove("part"))
+				}
+				plan := s.catalog.Plan(nil, []string{"old"})
+				must.Pass(t, s.disk.Remove(s.dir+"/images/part.json"))
+				if must.Get(s.store.Collect(t.Context(), plan)).Freed == 0 {
+					t.Error("gc freed nothing")
+				} else if !s.hasData(record) {
+					t.Error("gc freed it")
+				}
+			})
+		})
+	}
+}
+
 // N3040: a release waited for a place behind 16 commits that had the farm's key, and further commits waited for their rereading.
 func TestCommitsHoldUpNeitherAReleaseNorEachOthersRereading(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {

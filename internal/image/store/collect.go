@@ -45,8 +45,8 @@ type Plan struct {
 	Retire []piece.Name
 	// Unrecord has removed images that stay, by their digests in Keep, so that their records can go if those cannot be read.
 	Unrecord []string
-	// Named lists the catalogue's images whose records are not in the store. It is called again before each deletion, while no name
-	// is being bound, since a publish may have left such a name. It may be nil.
+	// Named lists the images that the catalogue keeps, whether or not their records are in the store; a removed one has only its digest.
+	// It is called again before each deletion, while no name is being bound, since a publish may have left a name. It may be nil.
 	Named func() []Record
 	// IsFinal reports whether the log has bound a name to a digest, so that no program replaces that record while the collection runs.
 	// Such a record is not read again before each deletion. It may be nil.

@@ -199,10 +199,28 @@ func (c *Catalog) Uses() []piece.Name {
 	return SortedDigests(slices.Collect(maps.Keys(users(c.hosts()))))
 }
 
+// staying lists the live images, and the digests in the trash, except for some names. It includes those that the store seems to hold,
+// since a record's file may have gone since the last look.
+func (c *Catalog) staying(except []string) []store.Record {
+	goes := map[string]bool{}
+	for _, key := range except {
+		goes[key] = true
+	}
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	records := slices.DeleteFunc(slices.Clone(c.live), func(record store.Record) bool { return goes[record.Name] })
+	for _, key := range c.state.Trash {
+		if digest := c.state.Names[key].Record.Digest; digest != (piece.Name{}) && !goes[key] {
+			records = append(records, store.Record{Digest: digest})
+		}
+	}
+	return records
+}
+
 // Plan says what the store may free, given the removed names whose records it cannot read.
 // A dry run also counts the names in assume as freed.
 func (c *Catalog) Plan(unreadable, assume []string) store.Plan {
-	plan := store.Plan{Free: slices.Clone(assume), Keep: c.Uses(), Named: func() []store.Record { live, _ := c.Lacking(); return live }}
+	plan := store.Plan{Free: slices.Clone(assume), Keep: c.Uses(), Named: func() []store.Record { return c.staying(assume) }}
 	plan.IsFinal = func(name string, digest piece.Name) bool {
 		c.mu.RLock()
 		defer c.mu.RUnlock()
