@@ -35,12 +35,17 @@ that the operator cannot have made to set a clone apart:
 |---|---|
 | While the node runs | A copy of a running machine already spoke under the ID. It now takes a new one if its cards are all new, or if the process answers an origin at two addresses |
 | The machine still has the old address | A clone that has it is at the original's address. Docker's and libvirt's bridges do not count |
-| A new lease in the same subnet, with a card in common | The network gives a clone with that card the original's lease. What is new is a clone that gets another lease because the original's has run out |
 
 The first draft had a hole. A clone that starts before its network has no address to compare, and would then have moved "while running".
 So such a host is adrift: it attaches what it knows, says nothing to any origin, and is compared once it has a route.
 
-X34 stays for a fixed address that is changed while the node is stopped, and for any change of `--listen` or `--advertise`.
+A second reader found two more, and both lost a kept disk to `gc` ([testing/links](testing/links.md)):
+
+- **N3300.** e255a20e also kept the ID for a new lease in the same subnet with a card in common. An exact clone with another lease looks just
+  the same, so that rule is gone.
+- **N3301.** A node with no address at all guesses its last one, and so did not count as adrift. It now does, unless the machine has that address.
+
+X34 stays for any address that changes while the node is stopped, and for any change of `--listen` or `--advertise`.
 
 ## Results
 

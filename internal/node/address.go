@@ -132,17 +132,9 @@ func (l *locator) choose(ctx context.Context) (location, error) {
 	}
 	self := grid.Member{Addr: netip.AddrPortFrom(ip, l.listening.Port()).String(), Also: further.Join(choice.Also), Site: l.config.Site,
 		Rack: cmp.Or(l.config.Rack, choice.Subnet())}
-	return location{self, identity.Location{Addr: self.Addr, Unsure: !l.settled, Near: func(addr string) identity.Nearness {
-		switch was, err := netip.ParseAddrPort(addr); {
-		case err != nil || was.Port() != l.listening.Port():
-			return identity.Elsewhere
-		case s.Has(was.Addr()):
-			return identity.StillThere
-		case s.LeasesBeside(was.Addr()):
-			return identity.NewLease
-		default:
-			return identity.Elsewhere
-		}
+	return location{self, identity.Location{Addr: self.Addr, Unsure: !l.settled, Has: func(addr string) bool {
+		was, err := netip.ParseAddrPort(addr)
+		return err == nil && was.Port() == l.listening.Port() && s.Has(was.Addr())
 	}}}, nil
 }
 

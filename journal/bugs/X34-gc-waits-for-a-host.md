@@ -37,4 +37,5 @@ The script `x34-readdressed-host-holds-images.sh` shows it. It gives `--grace 0`
 The host or the operator can now supply the fact that origins lack: see [departing-hosts](../departing-hosts.md). A host that runs `drain --leave`, or
 was started with `--ephemeral`, holds nothing back. The bug remains for a host that dies with neither.
 
-Since [addresses](../addresses.md), a new lease and a change while the node runs no longer make a new host.
+Since [addresses](../addresses.md), a change while the node runs no longer makes a new host. Keeping the ID for a new lease at a start was built
+too, and lost a kept disk to a clone in the same way (N3300).

@@ -16,7 +16,7 @@ func survey(own, routes []string) Survey {
 	for _, text := range own {
 		words := strings.Fields(text)
 		s.Own = append(s.Own, Own{Prefix: netip.MustParsePrefix(words[1]), Device: devices[words[0]], Temporary: strings.HasSuffix(text, "temporary"),
-			Deprecated: strings.HasSuffix(text, "deprecated"), Leased: strings.HasSuffix(text, "leased")})
+			Deprecated: strings.HasSuffix(text, "deprecated")})
 	}
 	for _, text := range routes {
 		if from, to, found := strings.Cut(text, " "); found {
@@ -61,18 +61,18 @@ func TestAHostOffersTheAddressesThatPeersCanReach(t *testing.T) {
 	}
 }
 
-func TestOnlyAnAddressOfItsOwnOrALeaseBesideItIsNearAMachine(t *testing.T) {
-	s := survey([]string{"eth0 10.0.0.2/24 leased", "eth1 10.1.0.2/24", "docker 172.17.0.1/16"}, nil)
-	for text, want := range map[string][2]bool{"10.0.0.2": {true, true}, "10.0.0.3": {false, true}, "10.1.0.3": {}, "172.17.0.1": {}} {
-		if ip := netip.MustParseAddr(text); [2]bool{s.Has(ip), s.LeasesBeside(ip)} != want {
-			t.Errorf("it has %s: %v; leases beside it: %v", ip, s.Has(ip), s.LeasesBeside(ip))
+func TestAMachineHasOnlyItsOwnAddressesOffGuestsBridges(t *testing.T) {
+	s := survey([]string{"eth0 10.0.0.2/24", "eth1 10.1.0.2/24", "docker 172.17.0.1/16"}, nil)
+	for text, want := range map[string]bool{"10.0.0.2": true, "10.1.0.2": true, "10.0.0.3": false, "10.1.0.3": false, "172.17.0.1": false} {
+		if s.Has(netip.MustParseAddr(text)) != want {
+			t.Errorf("it has %s: %v", text, !want)
 		}
 	}
 }
 
 func TestTheKernelListsTheLoopbackAddressWithItsSubnet(t *testing.T) {
 	own, _ := Survey{Own: must.Get(List())}.Find(netip.MustParseAddr("192.0.2.99"), netip.MustParseAddr("127.0.0.1"))
-	if own.Subnet() != "127.0.0.0/8" || own.Leased || (Own{}).Subnet() != "" {
+	if own.Subnet() != "127.0.0.0/8" || (Own{}).Subnet() != "" {
 		t.Errorf("it is %+v, in the subnet %q", own, own.Subnet())
 	}
 }

@@ -17,7 +17,6 @@ type Own struct {
 	Device       int
 	Temporary    bool // an IPv6 privacy address
 	Deprecated   bool
-	Leased       bool // by DHCP or a router, and not set by hand
 }
 
 // Subnet is the best guess at a rack, since most farms route between racks. It is "" if there is no room for a second host:
@@ -65,7 +64,7 @@ func parse(m *syscall.NetlinkMessage) (own Own, ready bool) {
 	}
 	own = Own{
 		Prefix: netip.PrefixFrom(ip, int(head.Prefixlen)), Device: int(head.Index), Temporary: ip.Is6() && head.Flags&unix.IFA_F_TEMPORARY != 0,
-		Deprecated: head.Flags&unix.IFA_F_DEPRECATED != 0, Leased: head.Flags&unix.IFA_F_PERMANENT == 0,
+		Deprecated: head.Flags&unix.IFA_F_DEPRECATED != 0,
 	}
 	return own, ip.IsValid() && head.Flags&(unix.IFA_F_TENTATIVE|unix.IFA_F_DADFAILED) == 0
 }

@@ -88,11 +88,6 @@ func (s Survey) Has(ip netip.Addr) bool {
 	return found && s.Kinds[own.Device] != GuestBridge
 }
 
-// LeasesBeside reports whether the network has given the machine an address in the same subnet as another.
-func (s Survey) LeasesBeside(ip netip.Addr) bool {
-	return slices.ContainsFunc(s.Own, func(own Own) bool { return own.Leased && own.Contains(ip) })
-}
-
 // HasFamilyOf reports whether the machine has an address of the same family as another, which peers might dial.
 func (s Survey) HasFamilyOf(ip netip.Addr) bool {
 	return slices.ContainsFunc(s.Own, func(own Own) bool {

@@ -5,8 +5,8 @@
 // gc goes on sparing whatever the old one could have attached.
 //
 // An address counts as part of the machine, because another one is all that sets an exact clone apart. The ID outlasts a change
-// that the operator cannot have made for that purpose: one while the node runs, one that leaves the machine its old address,
-// and a new lease for the same card in the same subnet.
+// that the operator cannot have made for that purpose: one while the node runs at an address that it has, and one that leaves the
+// machine its old address.
 //
 // Package origin/catalog has the origins' side of these rules.
 package identity

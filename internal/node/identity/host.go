@@ -132,7 +132,7 @@ func (h *Host) load() error {
 	if err != nil {
 		return err
 	}
-	away := !isAt(state, config.Location, config.Machine)
+	away := !config.Location.isAt(state.Addr)
 	moved := state.Place != config.Place || away && !config.Location.Unsure || !config.Machine.follows(state.Machine) ||
 		state.Mark != "" && state.Mark != mark
 	staysAway := state.Left == catalog.WhileDrained && config.Drained != nil && config.Drained()
@@ -145,7 +145,7 @@ func (h *Host) load() error {
 	h.savedID, h.saved, h.trail, h.version = state.ID, state.Removed, state.Trail, state.Start+catalog.VersionsPerRun/2
 	state.Start, state.Trail, state.Mark = state.Start+catalog.VersionsPerRun, state.Trail.Started(), mark
 	// A guess does not replace the last address, with which the real one has yet to be compared.
-	h.adrift = config.Location.Unsure && !moved && state.Addr != "" && state.Addr != config.Location.Addr
+	h.adrift = config.Location.Unsure && !moved && state.Addr != "" && (away || state.Addr != config.Location.Addr)
 	if !h.adrift {
 		state.Addr, state.Machine = config.Location.Addr, config.Machine
 	}

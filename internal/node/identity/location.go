@@ -12,33 +12,16 @@ type Location struct {
 	Addr string
 	// Unsure means that the network is not up yet, so Addr is a guess.
 	Unsure bool
-	// Near, if set, compares the machine with an address that the folder once had. It is nil if the operator gave Addr.
-	Near func(addr string) Nearness
+	// Has reports whether the machine has an address, which it may no longer prefer. It is nil if the operator gave Addr.
+	Has func(addr string) bool
 }
-
-// Nearness is what a machine has to do with an address.
-type Nearness int
-
-const (
-	// Elsewhere is where an operator puts a clone.
-	Elsewhere Nearness = iota
-	// NewLease is an address that the network gave out in the same subnet. It would give a clone with the same card the same one.
-	NewLease
-	// StillThere is a machine that has the address, and prefers another.
-	StillThere
-)
 
 var errAdrift = retry.Later(errors.New("the host has yet to find a route to an origin"))
 
-// isAt reports whether a machine is where a folder last ran, as far as its address tells.
-func isAt(last State, where Location, machine Machine) bool {
-	if last.Addr == "" || last.Addr == where.Addr {
-		return true
-	} else if where.Near == nil {
-		return false
-	}
-	near := where.Near(last.Addr)
-	return near == StillThere || near == NewLease && machine.sharesCard(last.Machine)
+// isAt reports whether the machine is at the address where a folder last ran. A guess proves nothing, since it may be that very address.
+// A new lease for the same card proves nothing either, since an exact clone can get one.
+func (l Location) isAt(last string) bool {
+	return last == "" || last == l.Addr && !l.Unsure || l.Has != nil && l.Has(last)
 }
 
 // Adrift reports whether the host has started away from its last address, with the network not yet up. It may be a copy,
@@ -61,7 +44,7 @@ func (h *Host) Move(to Location, machine Machine) {
 	}
 	same := machine.sharesCard(h.state.Machine) || len(h.state.Machine.Cards) == 0
 	if h.adrift {
-		same = isAt(h.state, to, machine)
+		same = to.isAt(h.state.Addr)
 	}
 	if !same {
 		h.shelveKnown()

@@ -8,14 +8,15 @@ import (
 	"swarmboot/test/must"
 )
 
-// N2615 to N2617: whoever turns up at another address has discarded a disk that the folder had. gc may believe only the host itself.
+// N2615 to N2617, N3300 and N3301: whoever turns up at another address has discarded a disk that the folder had.
+// gc may believe only the host itself.
 func TestOnlyTheSameHostReleasesFromAnotherAddress(t *testing.T) {
 	first := Machine{"boot1", []string{"a"}}
 	rebooted, otherCard := Machine{"boot2", []string{"a"}}, Machine{"boot1", []string{"b"}}
-	at := func(near Nearness) Location {
-		return Location{Addr: "h:2", Near: func(string) Nearness { return near }}
-	}
-	home, guess := Location{Addr: "h:1"}, Location{Addr: "docker:1", Unsure: true}
+	has := func(own string) func(string) bool { return func(addr string) bool { return addr == own } }
+	home, elsewhere, better := Location{Addr: "h:1"}, Location{Addr: "h:2", Has: has("h:2")}, Location{Addr: "h:2", Has: has("h:1")}
+	guess := Location{Addr: "docker:1", Unsure: true}
+	unplugged := Location{Addr: "h:1", Unsure: true, Has: has("")} // with no address at all, a node guesses its last
 	type start struct {
 		where   Location
 		machine Machine
@@ -26,17 +27,19 @@ func TestOnlyTheSameHostReleasesFromAnotherAddress(t *testing.T) {
 		same   bool
 	}{
 		"an address that the operator gave":  {starts: []start{{Location{Addr: "h:2"}, first}}},
-		"an exact clone at another address":  {starts: []start{{at(Elsewhere), first}}},
-		"a better choice":                    {starts: []start{{at(StillThere), rebooted}}, same: true},
-		"a new lease":                        {starts: []start{{at(NewLease), rebooted}}, same: true},
-		"a lease for a snapshot's new card":  {starts: []start{{at(NewLease), otherCard}}},
-		"a change while it runs":             {[]start{{home, first}}, &start{at(Elsewhere), first}, true},
-		"a copy of a running machine":        {[]start{{home, first}}, &start{at(NewLease), otherCard}, false},
+		"an exact clone at another address":  {starts: []start{{elsewhere, first}}},
+		"a better choice":                    {starts: []start{{better, rebooted}}, same: true},
+		"a clone with another lease":         {starts: []start{{elsewhere, rebooted}}},
+		"a lease for a snapshot's new card":  {starts: []start{{elsewhere, otherCard}}},
+		"a change while it runs":             {[]start{{home, first}}, &start{elsewhere, first}, true},
+		"a copy of a running machine":        {[]start{{home, first}}, &start{elsewhere, otherCard}, false},
 		"a late network":                     {[]start{{guess, rebooted}}, &start{home, rebooted}, true},
-		"a late network with a new lease":    {[]start{{guess, rebooted}}, &start{at(NewLease), rebooted}, true},
-		"a clone with a late network":        {[]start{{guess, rebooted}}, &start{at(Elsewhere), rebooted}, false},
-		"a clone that restarts before it":    {[]start{{guess, rebooted}, {guess, rebooted}}, &start{at(Elsewhere), rebooted}, false},
-		"a snapshot that restarts before it": {starts: []start{{guess, otherCard}, {at(NewLease), otherCard}}},
+		"a late network and a better choice": {[]start{{guess, rebooted}}, &start{better, rebooted}, true},
+		"a clone with a late network":        {[]start{{guess, rebooted}}, &start{elsewhere, rebooted}, false},
+		"no address until its own":           {[]start{{unplugged, rebooted}}, &start{home, rebooted}, true},
+		"a clone with no address at first":   {[]start{{unplugged, rebooted}}, &start{elsewhere, rebooted}, false},
+		"a clone that restarts before it":    {[]start{{guess, rebooted}, {guess, rebooted}}, &start{elsewhere, rebooted}, false},
+		"a snapshot that restarts before it": {starts: []start{{guess, otherCard}, {elsewhere, otherCard}}},
 		"a restart once the network is up":   {starts: []start{{guess, rebooted}, {home, rebooted}}, same: true},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -1,0 +1,1 @@
+# Hosts' addresses, links and first uploads
