@@ -53,7 +53,9 @@ func greet(conn *tls.Conn, own wire.Message) (*wire.Message, io.ReadWriter, erro
 func welcome(conn *tls.Conn, self, site string) (*wire.Message, io.ReadWriter, error) {
 	_ = conn.SetDeadline(time.Now().Add(handshakeTime)) // fails only if closed, as the read then does
 	hello, err := readHello(conn)
-	own := wire.Message{Kind: wire.Hello, Size: wire.Version, Addr: self, Site: site, Records: err == nil && hello.Records}
+	// TLS chooses ChaCha20 if either end lacks instructions for AES. AES is then ten times slower, and its timing depends on the key.
+	hasAES := conn.ConnectionState().CipherSuite != tls.TLS_CHACHA20_POLY1305_SHA256
+	own := wire.Message{Kind: wire.Hello, Size: wire.Version, Addr: self, Site: site, Records: err == nil && hello.Records && hasAES}
 	_, unsent := conn.Write(wire.Append(nil, &own))
 	if err := cmp.Or(err, unsent); err != nil { // a caller of another version has been told ours
 		return nil, nil, err

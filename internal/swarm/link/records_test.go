@@ -8,11 +8,14 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
+	"os/exec"
 	"slices"
 	"testing"
 	"testing/iotest"
 
 	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/swarm/wire"
 	"swarmboot/test/must"
 )
 
@@ -104,6 +107,32 @@ func TestRecordsHideTheirBytesAndRefuseAnyChange(t *testing.T) {
 		_, err := io.ReadFull(newRecords(server, false).fedBy(bytes.NewReader(wire)), make([]byte, 2*len(text)))
 		if !errors.Is(err, errBadRecord) {
 			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+// N3302. Go reads the processor's features as a program starts, so the test runs itself again without them.
+func TestALinkUsesRecordsOnlyWithInstructionsForAES(t *testing.T) {
+	const noAES = "cpu.aes=off"
+	if os.Getenv("GODEBUG") != noAES {
+		again := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		again.Env = append(os.Environ(), "GODEBUG="+noAES)
+		if out, err := again.CombinedOutput(); err != nil {
+			t.Errorf("without them: %v\n%s", err, out)
+		}
+	}
+	caller, server := session(t)
+	served := make(chan io.ReadWriter)
+	go func() {
+		_, stream, _ := welcome(server, "", "") // a failure leaves the caller without a greeting
+		served <- stream
+	}()
+	_, called, err := greet(caller, wire.Message{Records: true})
+	must.Pass(t, err)
+	suite := caller.ConnectionState().CipherSuite
+	for _, stream := range []io.ReadWriter{called, <-served} {
+		if _, own := stream.(*records); own != (suite == tls.TLS_AES_128_GCM_SHA256) {
+			t.Errorf("a session with %s is carried by %T", tls.CipherSuiteName(suite), stream)
 		}
 	}
 }
