@@ -19,10 +19,13 @@ type ownLink struct {
 }
 
 // watchOwnLink notes a shortage when guests' reads wait to leave this host beside a full link. It lasts while they wait,
-// because the window keeps the link's queue short, and so it often seems free.
+// because the window keeps the link's queue short, and so it often seems free. Full origins end it at once: the reads
+// then wait for them, and each piece that leaves its route may be sent twice.
 func (s *Scheduler) watchOwnLink() {
 	s.ownLink.queue = s.commonQueue()
-	if s.queuedFor(prompt+s.leastTurn()) && s.shortestQueue(nil) < 2*prompt && (s.shortOfLink() || s.linkIsFull()) {
+	if s.shortestQueue(nil) >= 2*prompt {
+		s.ownLink.shortAt = never
+	} else if s.queuedFor(prompt+s.leastTurn()) && (s.shortOfLink() || s.linkIsFull()) {
 		s.ownLink.shortAt = s.now
 	}
 }
@@ -57,6 +60,7 @@ func (s *Scheduler) linkIsFull() bool {
 
 // shortCut returns whom a guest's piece is asked of while the link is short: a holder that is linked already, or else an origin.
 // If that names another holder, the piece is one that many hosts may want, and it takes its route after all.
+// So it does if its own origin is backed up, since another origin cannot know that the piece has been sent.
 func (s *Scheduler) shortCut(f *fetch) (*peer, wire.Mode) {
 	if !f.guestWaits || !s.shortOfLink() {
 		return nil, 0
@@ -64,7 +68,10 @@ func (s *Scheduler) shortCut(f *fetch) (*peer, wire.Mode) {
 	if p := s.holder(f); p != nil && p.state == linked {
 		return p, wire.Held
 	}
-	if f.insist {
+	if f.insist || len(s.peers.origins) == 0 {
+		return nil, 0
+	}
+	if own := s.nthOrigin(f, 0); s.trusted(own) && s.backedUp(own) {
 		return nil, 0
 	}
 	return s.origin(f, false), wire.Routed
