@@ -67,6 +67,9 @@ func (s *Scheduler) shortestQueue(but *peer) time.Duration {
 	}
 	if shortest < 0 && but != nil && !but.pathFails {
 		shortest = s.queueAt(but)
+		if slices.ContainsFunc(s.peers.origins, func(p *peer) bool { return p != but && s.askable(p) }) { // one is back, so silence is no excuse
+			shortest = max(but.queue.current(s.now), s.reported)
+		}
 	}
 	if shortest < 0 {
 		shortest = s.reported
