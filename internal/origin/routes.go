@@ -52,6 +52,7 @@ func (o *Origin) routes() http.Handler {
 	route(originapi.PathReadings, o.uploads.GiveReadings, keys.Origin)
 	route(originapi.PathOffer, serve.Answer(o.uploads.Offer), adders...)
 	route(originapi.PathPlans, serve.Answer(o.uploads.GivePlans), keys.Publisher)
+	route(originapi.PathDonors, serve.Answer(o.uploads.KeepDonors), keys.Publisher)
 	route(originapi.PathUpload, o.uploads.Upload, keys.Publisher, keys.Contributor, keys.Origin)
 	route(originapi.PathRelay, o.uploads.Relay, adders...)
 	route(originapi.PathLend, o.uploads.Borrow, keys.Publisher)

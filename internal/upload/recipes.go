@@ -132,7 +132,7 @@ func (u *transfer) plans(blocks originapi.Blocks) []recipe.Plan {
 	if len(donors) == 0 {
 		return nil
 	}
-	lacks, err := askAll(u, func(l originclient.Upload) ([]bool, error) { return l.Offer(u.ctx, donors) })
+	lacks, err := askAll(u, func(l originclient.Upload) ([]bool, error) { return l.KeepDonors(u.ctx, donors) })
 	if err != nil {
 		return nil
 	}

@@ -151,6 +151,23 @@ func (d *Donors) Plans(pieces [][]uint64) []recipe.Plan {
 	return plans
 }
 
+// LacksDonors says which of some pieces a recipe could not read. The others stay. It reads as a recipe does, perhaps from the page cache,
+// so it proves nothing of the device. Nor need it: what a recipe gives is checked by its own name, and written anew.
+func (l *Lease) LacksDonors(names []piece.Name) []bool {
+	s := l.store
+	s.collecting.RLock()
+	defer s.collecting.RUnlock()
+	t, buf := s.recent(), piece.NewBuffer(piece.MaxStored)
+	defer piece.Recycle(buf)
+	keys, lacks := make([]key, len(names)), make([]bool, len(names))
+	for i, name := range names {
+		_, err := s.readFrom(t, name, buf)
+		keys[i], lacks[i] = keyOf(name), err != nil
+	}
+	l.relyOn(keys)
+	return lacks
+}
+
 func (d *Donors) nominate(hashes []uint64) (names []piece.Name) {
 	d.mu.RLock()
 	defer d.mu.RUnlock()

@@ -60,3 +60,15 @@ func TestOnlyTheNewestEndsAreKeptAndDamagedOnesDoNoHarm(t *testing.T) {
 		t.Errorf("the plan is %v", plans[0])
 	}
 }
+
+func TestALeaseLacksDonorsThatAreAbsentOrDamaged(t *testing.T) {
+	s := must.Get(Open(crashfs.New(1), "store"))
+	rotted, _ := addDonors(t, s, 1)
+	sound, _ := addDonors(t, s, 2)
+	flip(t, s, must.Get(s.Read(rotted)))
+	lease := must.Get(s.NewLease(t.Context()))
+	defer lease.Close()
+	if lacks := lease.LacksDonors([]piece.Name{sound, rotted, {1}}); !slices.Equal(lacks, []bool{false, true, true}) {
+		t.Errorf("of a sound, a rotted and an absent donor, it lacks %v", lacks)
+	}
+}

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -35,6 +36,9 @@ var reliances = map[string]func(*testing.T, *Lease, testImage) [][]byte{
 			}
 		}
 		return held
+	},
+	"donors": func(_ *testing.T, l *Lease, m testImage) [][]byte {
+		return slices.DeleteFunc(slices.Clone(m.pieces), func(stored []byte) bool { return l.LacksDonors([]piece.Name{piece.Sum(stored)})[0] })
 	},
 	"keep": func(t *testing.T, l *Lease, m testImage) [][]byte {
 		l.Keep(m.Digest)

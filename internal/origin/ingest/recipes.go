@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"time"
 
+	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/recipe"
 	"swarmboot/internal/origin/originapi"
 )
@@ -27,6 +28,15 @@ func (u *Uploads) GivePlans(r *http.Request, blocks originapi.Blocks) (originapi
 		answer.Plans = append(answer.Plans, plan.Append(nil))
 	}
 	return answer, nil
+}
+
+// KeepDonors spares some pieces from gc, and says which of them a recipe could not read here.
+func (u *Uploads) KeepDonors(r *http.Request, names []piece.Name) ([]bool, error) {
+	lease, err := u.leases.of(r)
+	if err != nil {
+		return nil, err
+	}
+	return lease.LacksDonors(names), nil
 }
 
 func (u *Uploads) noteCrowded() { u.crowdedAt.Store(time.Now().UnixNano()) }

@@ -10,6 +10,9 @@ import (
 // PathPlans asks which blocks of some new pieces need not be sent: Blocks -> Plans. The answer names pieces of any image.
 const PathPlans = "/plans"
 
+// PathDonors has an origin spare the donors of some plans from gc: []piece.Name -> []bool, whether it cannot read each.
+const PathDonors = "/donors"
+
 // recipeBit, in the length of a piece in a stream, says that a recipe stands in its place.
 const recipeBit = 1 << 31
 

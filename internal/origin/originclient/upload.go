@@ -69,6 +69,11 @@ func (u Upload) Plans(ctx context.Context, blocks originapi.Blocks) (originapi.P
 	return call[originapi.Plans](ctx, u.client, u.origin, u.path(originapi.PathPlans), blocks)
 }
 
+// KeepDonors has the origin spare some pieces from gc, and says whether it lacks each. That is no word on what its device holds.
+func (u Upload) KeepDonors(ctx context.Context, names []piece.Name) ([]bool, error) {
+	return askAbout[[]bool](ctx, u, originapi.PathDonors, names)
+}
+
 // askAbout expects an answer for each of some pieces.
 // The lists are long, and encoding/json would take a twentieth of a next release's time over them.
 func askAbout[Answers ~[]A, Questions ~[]Q, A, Q any](ctx context.Context, u Upload, path string, questions Questions) (answers Answers, _ error) {
