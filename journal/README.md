@@ -222,6 +222,7 @@ Entries from before 0.7.0 name scripts in `test/known`. Those are now in `test/s
 | [first-pass](first-pass.md) | A file on tmpfs is read once if no writer opened it, which was the publisher's kernel time. | Yes. |
 | [following-the-build](following-the-build.md) | A draft sends an unfinished file's pieces, and the finished file is read and proven as ever. | Yes. |
 | [fewer-bytes](fewer-bytes.md) | ext4's directories are cut apart, and slow links carry recipes that refer to old blocks. | Yes, though `landing` misses its target. |
+| [landing-timeline](landing-timeline.md) | A trace of `landing` until guests attach, and a cheaper check of recipes' donors. | Yes, though `landing` still misses its target. |
 | [bootable-then-safe](bootable-then-safe.md) | A name is bound before the origins reread what it reuses, and its tags move afterwards. | Yes. |
 | [rereading](rereading.md) | One reading of reused pieces serves every publish. Origins share a release's, and it yields to guests by their latency. | Yes. Hosts' reading of their shares was built and taken out. |
 | [relay-or-direct](relay-or-direct.md) | An upload times both ways, and has origins relay its pieces only if that is quicker. | Yes. |

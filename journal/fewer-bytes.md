@@ -63,4 +63,4 @@ On 32 idle cores, in alternating runs. The new build, ef83c461, had all of that 
 The link's floor for 70 MB is 1.1 s, so the recipes are far from theirs, and the cause is not established. A trace on a slow link showed that a batch spends up to 0.5 s on its two further round trips,
 which queue behind the pieces. With eight batches under way, that alone could explain it, so there are now 24 once the link is slow. In one pair of busy runs at 200 Mb/s that gave 5.7 s against 6.3.
 Donors' buffers also had the largest size, and now have their own. **Neither change has been measured on `landing`.** Other suspects are the relay, which shares the origins' outgoing links with the hosts and the plans,
-and the origins' rule of crowding.
+and the origins' rule of crowding. A later [timeline](landing-timeline.md) measured these.
