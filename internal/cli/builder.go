@@ -8,11 +8,13 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/alecthomas/kong"
 	"golang.org/x/sys/unix"
 
+	"swarmboot/internal/image/publish"
 	"swarmboot/internal/image/source"
 	"swarmboot/internal/job/supervisor"
 	"swarmboot/internal/platform/process"
@@ -20,16 +22,16 @@ import (
 )
 
 const (
-	// leftoverPatience is how long a builder's leftovers must leave its file alone before they are ended.
+	// leftoverPatience is how long a builder's leftovers must leave its files alone before they are ended.
 	leftoverPatience = 5 * time.Second
 	leftoverPoll     = 20 * time.Millisecond
 )
 
-// A builder is the command that writes the file of a publish.
+// A builder is the command that writes the files of a publish.
 type builder struct {
 	*env
-	args []string
-	file string
+	args  []string
+	files []string // the disk's, and then the parts'
 
 	succeeded bool
 }
@@ -42,52 +44,72 @@ func (c *publishCommand) Validate(line *kong.Context) error {
 	return c.releaseFlags.Validate(line)
 }
 
-func newBuilder(e *env, command []verbatim, options source.Options) (*builder, error) {
-	b := &builder{env: e, args: jobCommand(command).parsed().Args, file: options.Path}
+func newBuilder(e *env, command []verbatim, input publish.Config) (*builder, error) {
+	b := &builder{env: e, args: jobCommand(command).parsed().Args, files: []string{input.Path}}
+	for _, part := range input.Parts {
+		b.files = append(b.files, part.Path)
+	}
 	_, err := exec.LookPath(b.args[0])
-	if err := cmp.Or(err, options.CheckBuildable()); err != nil {
+	if err := cmp.Or(err, input.CheckBuildable()); err != nil {
 		return nil, wrongValue{err}
 	}
 	return b, nil
 }
 
-// run returns nil only if the command has exited with 0, and nothing that it started can still write the file.
+// run returns nil only if the command has exited with 0, and nothing that it started can still write the files.
 // Standard output is kept for the result, so the command writes to standard error.
 func (b *builder) run(ctx context.Context) error {
 	cmd := exec.Command(b.args[0], b.args[1:]...) //nolint:noctx // the supervisor passes signals on, and ends it if we are killed
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stderr, os.Stderr
-	before := source.StateOf(b.file)
-	var left source.State // as the command and the leftovers that were waited for left the file
+	before := b.states()
+	var left []source.State // as the command and the leftovers that were waited for left the files
 	var unfinished error
 	code, err := supervisor.Run(ctx, cmd, supervisor.Hooks{
 		Started:   func() {},
 		Succeeded: func(leftovers func() []process.ID) { left, unfinished = b.awaitLeftovers(ctx, leftovers) },
 	})
-	after := source.StateOf(b.file)
+	after := b.states()
 	switch {
 	case err != nil:
 		return err
 	case code != 0:
 		return fmt.Errorf("%s ended with status %d, so nothing is published", b.args[0], code)
-	case after == source.State{}:
-		return fmt.Errorf("%s exited with 0, but there is no %s", b.args[0], b.file)
-	case unfinished != nil || after != left:
+	case slices.Contains(after, source.State{}):
+		return fmt.Errorf("%s exited with 0, but there is no %s", b.args[0], b.files[slices.Index(after, source.State{})])
+	case unfinished != nil || !slices.Equal(after, left):
 		return fmt.Errorf("%s exited while a process that it had started was still at work on %s, so nothing is published; it must wait for that process",
-			b.args[0], b.file)
-	case after == before:
-		b.remark("%s has left %s as it was", b.args[0], b.file)
+			b.args[0], strings.Join(b.files, " or "))
+	}
+	for i, file := range b.files {
+		if after[i] == before[i] {
+			b.remark("%s has left %s as it was", b.args[0], file)
+		}
 	}
 	b.succeeded = true
 	return nil
 }
 
-// awaitLeftovers waits for the processes that the command left behind, as long as they may be writing the file. The rest are
+func (b *builder) states() (states []source.State) {
+	for _, file := range b.files {
+		states = append(states, source.StateOf(file))
+	}
+	return states
+}
+
+func (b *builder) refuseWriters() (err error) {
+	for _, file := range b.files {
+		err = cmp.Or(err, source.RefuseWriters(file))
+	}
+	return err
+}
+
+// awaitLeftovers waits for the processes that the command left behind, as long as they may be writing the files. The rest are
 // about to be ended, which must not cut a write short.
-func (b *builder) awaitLeftovers(ctx context.Context, leftovers func() []process.ID) (source.State, error) {
-	state, since := source.StateOf(b.file), time.Now()
+func (b *builder) awaitLeftovers(ctx context.Context, leftovers func() []process.ID) ([]source.State, error) {
+	state, since := b.states(), time.Now()
 	for {
 		running := slices.DeleteFunc(leftovers(), process.ID.Dying)
-		if now := source.StateOf(b.file); now != state {
+		if now := b.states(); !slices.Equal(now, state) {
 			state, since = now, time.Now()
 		}
 		switch {
@@ -97,7 +119,7 @@ func (b *builder) awaitLeftovers(ctx context.Context, leftovers func() []process
 			return state, errors.New("a background job has not ended")
 		case time.Since(since) > leftoverPatience:
 			b.log.Warn("the builder has left processes behind, which held up the publish and are ended now", "count", len(running), "first", running[0].Name())
-			return state, source.RefuseWriters(b.file)
+			return state, b.refuseWriters()
 		case !retry.Sleep(ctx, leftoverPoll):
 			return state, ctx.Err()
 		}
@@ -115,7 +137,7 @@ func isBackgroundJob(leftover process.ID) bool {
 // advise spares the user a second build.
 func (b *builder) advise(err error) error {
 	if b.succeeded && retry.Worthwhile(err) {
-		return fmt.Errorf("%w; %s is built, so leave out the builder when you repeat the command", err, b.file)
+		return fmt.Errorf("%w; %s is built, so leave out the builder when you repeat the command", err, b.files[0])
 	}
 	return err
 }

@@ -86,7 +86,7 @@ func (c *publishCommand) Run(e *env) error {
 	if len(c.Builder) == 0 {
 		return c.publish(e, input, options)
 	}
-	b, err := newBuilder(e, c.Builder, input.Options)
+	b, err := newBuilder(e, c.Builder, input)
 	if err != nil {
 		return err
 	}

@@ -3,10 +3,13 @@ package origin
 import (
 	"bytes"
 	"context"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"testing/synctest"
 
+	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/publish"
 	"swarmboot/internal/image/store"
@@ -101,5 +104,36 @@ func TestARecipeThatMisleadsBindsNoNameAndAsksForARepeat(t *testing.T) {
 		wantError(t, err, store.ErrIncomplete)
 		_, _, err = uploadToAll(t.Context(), client, "next", old) // other bytes
 		must.Pass(t, err)
+	})
+}
+
+func TestAPartGoesAsRecipesAndKeepsItsBytes(t *testing.T) {
+	old, path := randomImage(1, rebuildBytes), filepath.Join(t.TempDir(), "memory")
+	memory := rebuilt(old)[:rebuildBytes-777]
+	must.Pass(t, os.WriteFile(path, memory, 0o600))
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t, 2)
+		client := r.client(keys.Publisher)
+		_, _, err := uploadToAll(t.Context(), client, "old", old)
+		must.Pass(t, err)
+		var u *upload.Upload
+		next := must.Get(publish.Run(t.Context(), publish.Config{Stream: bytes.NewReader(tinyImage), Name: "next", Parts: []publish.PartFile{{Name: "memory", Path: path}},
+			To: func(ctx context.Context) (_ publish.Destination, err error) {
+				u, err = upload.Start(ctx, client, upload.Options{Name: "next", RereadLater: true, Recipes: true, SlowLinks: true})
+				synctest.Wait()
+				return u, err
+			}}))
+		if u.Sent() > rebuildBytes*3/4 {
+			t.Errorf("%d bytes went for a part of %d", u.Sent(), len(memory))
+		}
+		for _, o := range r.origins {
+			var got []byte
+			for _, e := range must.Get(index.New(o.store, next.Digest, next.Size).Lookup(t.Context(), piece.Need{}, nil, next.Size, index.MaxSize)) {
+				got = append(got, must.Get(piece.Decode(nil, must.Get(o.store.Read(e.Ref.Name))))...)
+			}
+			if !bytes.Equal(got, memory) {
+				t.Errorf("the part has other bytes on %s", o.addr)
+			}
+		}
 	})
 }

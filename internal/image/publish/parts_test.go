@@ -6,7 +6,10 @@ import (
 	"path/filepath"
 	"testing"
 
+	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/source"
+	"swarmboot/internal/platform/streams"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/internal/platform/vfs/crashfs"
 	"swarmboot/test/imagetest"
@@ -45,4 +48,25 @@ func TestPublishingAgainRepairsAPartInItsOwnCodec(t *testing.T) {
 		t.Fatalf("%v became %v", first.Digest, again.Digest)
 	}
 	imagetest.MustHold(t, disk, "other", data)
+}
+
+// An overlay may be larger than its base, and the first part starts one block after this one's end.
+func TestABaseHasOnlyZerosBeyondItsDisk(t *testing.T) {
+	const size, partOffset = 256<<30 - piece.BlockSize, 256 << 30
+	disk, path := crashfs.New(1), filepath.Join(t.TempDir(), "disk")
+	must.Pass(t, os.WriteFile(path, imagetest.Content(1, piece.BlockSize), 0o600), os.Truncate(path, size))
+	r, _ := mustRun(t, disk, withPart(t, Config{Name: "a", Options: source.Options{Path: path}}, "memory", imagetest.Content(2, 1<<16)))
+	to := must.Get(ToStore(t.Context(), disk, "store"))
+	defer to.Close()
+	base, read := newBaseImage(t.Context(), to, r), make([]byte, 1<<16)
+	must.Pass(t, base.Read(read, size))
+	if !streams.IsZero(read) {
+		t.Error("a read beyond the disk has the part's bytes")
+	}
+	if next := base.NextData(2 * piece.BlockSize); next != size {
+		t.Errorf("the next data is at %d", next)
+	}
+	if kept := must.Get((&delta{base: base}).keep(index.NewBuilder(nil), size, 2*partOffset)); kept != 0 {
+		t.Errorf("a larger disk keeps %d bytes of the part", kept)
+	}
 }
