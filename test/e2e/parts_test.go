@@ -193,6 +193,7 @@ func TestBadPartsPublishAndExportNothing(t *testing.T) {
 	o.fails(line+"a=absent", 1, "no such file")
 	o.fails(line+"a=pipe", 1, "not a regular file")
 	o.fails(line+"a=.", 1, "not a regular file")
+	o.fails(line+"a=/proc/version", 1, "more bytes than its length") // N3331: it was published as an empty part.
 	writer := must.Get(os.OpenFile(o.path("snap.memory"), os.O_WRONLY, 0))
 	o.fails(line+"memory=snap.memory", 1, "wait until its writer has closed it")
 	must.Pass(t, writer.Close())

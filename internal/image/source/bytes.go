@@ -24,6 +24,9 @@ func OpenBytes(ctx context.Context, path string) (*Input, error) {
 	if err != nil {
 		in.Close()
 		return nil, err
+	} else if n, _ := file.ReadAt(make([]byte, 1), raw.size); n > 0 { // Any other failure shows when the file is read.
+		in.Close()
+		return nil, fmt.Errorf("%s has more bytes than its length says, like a file in /proc: publish a copy of it", path)
 	}
 	in.Disk, in.Size = raw, raw.size
 	return in, nil
