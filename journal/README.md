@@ -377,3 +377,4 @@ current figures. [testing/](testing) has the other testers' reports, with the le
 | [testing/second-reading](testing/second-reading.md) | The rewritten manual beside that of 0.6.0, and seven small fixes tried on a real farm. |
 | [testing/record](testing/record.md) | A record of clients under 390 faults, three finds about names and paths, and what held in half-upgraded farms. |
 | [testing/earlier-cases](testing/earlier-cases.md) | The earlier bugs' 356 scripts against 0.7.0, one regression, and a second reading of the harness and the virtual clock. |
+| [testing/whole](testing/whole.md) | Two ways to publish a part with the wrong bytes, what held for parts, and a reading of the manual's new passages. |

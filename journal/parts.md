@@ -24,8 +24,8 @@ walk that tree, and none of them was changed.
 A part moves if another is added before it in the order of names. None of the other choices was built or timed.
 
 Two readers of an index take pieces over into a new image, and a disk may be larger than 256 GiB. So `Unchanged`, for a commit, and the
-base of an overlay both stop at the disk's end. The test gives both a disk of 2 TiB. It fails without the commit's bound, but
-passes without the base's, which is only a second guard.
+base of an overlay both stop at the disk's end. One test gives both a disk of 2 TiB, and fails without the commit's bound.
+`TestABaseHasOnlyZerosBeyondItsDisk` fails without the base's.
 
 ## Programs of 0.6.0
 
