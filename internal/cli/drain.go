@@ -42,8 +42,12 @@ func (c *drainCommand) Run(e *env) error {
 			return err
 		}
 		defer client.Close()
+		var id string // of the host that first answers, since its address may pass to another during the wait
 		drain = func(ctx context.Context, d nodeapi.Drain) (nodeapi.Drained, error) {
-			return client.Drain(ctx, *c.Host, d)
+			d.ID = id
+			result, err := client.Drain(ctx, *c.Host, d)
+			id = cmp.Or(id, result.ID)
+			return result, err
 		}
 	}
 	result, err := drain(e.ctx, nodeapi.Drain{Undo: c.Undo, Leave: c.Leave})

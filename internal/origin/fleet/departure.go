@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -26,9 +27,9 @@ func (f *Fleet) Named(r *http.Request, name string) ([]string, error) {
 func (f *Fleet) Drain(r *http.Request, d originapi.RemoteDrain) (drained originapi.Drained, _ error) {
 	ctx, cancel := context.WithTimeout(r.Context(), drainTimeout)
 	defer cancel()
-	v, err := f.findVisit(ctx, d.Host)
-	who := d.Host
-	if id, named := f.leavers.Load(d.Host); named && len(f.config.Watcher.AddressesOf(d.Host)) == 0 {
+	who := cmp.Or(d.ID, d.Host)
+	v, err := f.findVisit(ctx, who)
+	if id, named := f.leavers.Load(d.Host); named && d.ID == "" && len(f.config.Watcher.AddressesOf(d.Host)) == 0 {
 		who = id.(string)
 	}
 	if err != nil && d.Leave && f.hasLeft(who) { // the command is being repeated
@@ -50,6 +51,7 @@ func (f *Fleet) Drain(r *http.Request, d originapi.RemoteDrain) (drained origina
 	case reply == nil:
 		return drained, retry.Later(fmt.Errorf("host %s has not answered, and may yet obey", v.Self.Addr))
 	default:
+		reply.Drained.ID = v.Caller.ID
 		return reply.Drained, catalog.Outcome{Refusal: reply.Refusal}.Err()
 	}
 }
@@ -77,6 +79,9 @@ func (f *Fleet) findVisit(ctx context.Context, who string) (*visit, error) {
 	}
 	for _, addr := range addrs {
 		visits = append(visits, f.visits.of(addr)...)
+	}
+	if host := f.config.Catalog.Host(who); host.Addr != "" && !host.HasLeft() { // who is the ID of a host that may return
+		addrs = append(addrs, host.Addr)
 	}
 	switch {
 	case severalHosts(visits):

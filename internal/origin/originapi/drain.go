@@ -19,6 +19,8 @@ type Drain struct {
 	Undo  bool `json:"undo,omitempty"`  // put it back instead
 	Leave bool `json:"leave,omitempty"` // if it has no guests, it also leaves the farm
 	Look  bool `json:"look,omitempty"`  // change nothing
+	// ID, from an earlier Drained, keeps a command with its host while addresses change.
+	ID string `json:"id,omitempty"`
 }
 
 // Drained is the outcome of a Drain.
@@ -29,6 +31,7 @@ type Drained struct {
 	// Unsaved says why the drain would not last over a restart of the node, which goes on trying to save it.
 	Unsaved string `json:"unsaved,omitempty"`
 	Left    bool   `json:"left,omitempty"` // and the log has that
+	ID      string `json:"id,omitempty"`   // the host's, if an origin has passed the command on
 }
 
 // Departure is the outcome of a Drain by which the host has left.

@@ -1,6 +1,7 @@
 package originclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +24,7 @@ func (c *Client) Drain(ctx context.Context, host string, d originapi.Drain) (ori
 	if err != nil {
 		return originapi.Drained{}, err
 	}
-	named, err := askEach[[]string](ctx, q.Client, originapi.PathNamed, host)
+	named, err := askEach[[]string](ctx, q.Client, originapi.PathNamed, cmp.Or(d.ID, host))
 	if len(named) == 0 {
 		return originapi.Drained{}, err
 	} else if addrs := sortedSet(slices.Collect(maps.Values(named))...); len(addrs) > 1 {
