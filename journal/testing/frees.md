@@ -21,7 +21,7 @@ readings that are milliseconds apart, unless `gc` waits for a publish between th
 
 | Load | Result |
 |---|---|
-| One store, with three leases, a publisher on a store of its own, `gc`, `Tidy` and `Verify` at once, mostly while derived files were damaged ten times a second | About 3,600 publishes and 2,900 collections. Two publishes failed (N3212), no bound image lost a piece, and no `Verify` failed. |
+| One store, with three leases, a publisher on a store of its own, `gc`, `Tidy` and `Verify` at once, mostly while derived files were damaged ten times a second | About 3,600 publishes and 2,900 collections. Two publishes failed (N3212), no bound image lost a piece, and no `Verify` failed. After the fix, none of 4,535 publishes failed. |
 | Two origins, with plain, `--early`, `--store` and `--min-origins 1` publishes of overlapping images, `rm` and `gc --grace 0`, in seven runs of 35 to 70 s | About 1,900 exports were right, beside about 500 collections. |
 | Faults in those runs | Derived files were deleted, overwritten and swapped between stores about 880 times, and records 32 times. Origins were stopped or killed 17 times, in farms that began on 7247799c. One run had a full disk, on which all 63 collections succeeded. |
 | 108 backups during those runs | The 72 that were verified again without their piece table passed. |
@@ -29,7 +29,9 @@ readings that are milliseconds apart, unless `gc` waits for a publish between th
 | A migration that was killed 8 times; 7247799c's `gc` and `publish` on a store with derived files; a copy by hard links; derived files of an earlier moment | Every image was exported or verified whole. |
 | A pack that is deleted or cut, and records that are put back without packs, with the origins up and down | `images --check`, `tag` and `verify` gave the same exit codes as 7247799c in all six cases. |
 
-In one of those six, both releases passed `images --check` and `tag` just after a pack's table had been cut off under a running origin, which still served every piece.
+One of the seven runs ended early: by the load's mistake it restarted 7247799c on an upgraded store, which that refuses, and so four exports exited 75.
+
+In one of the last row's six cases, both releases passed `images --check` and `tag` just after a pack's table had been cut off under a running origin, which still served every piece.
 
 ## Changed tests
 
