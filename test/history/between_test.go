@@ -116,6 +116,7 @@ func (f *farm) openInterval(rot, early bool) *interval {
 	}
 	i.began = f.now()
 	if rot {
+		f.awaitNothingUnread()
 		for _, m := range f.origins {
 			must.Pass(f.t, m.end(rig.Group.Stop, false), m.change(i.rotReusedPiece), m.start(check.Life{}))
 		}
@@ -170,6 +171,17 @@ func (i *interval) publishNext(ctx context.Context) int {
 		i.t.Log(out.failure)
 	}
 	return exit
+}
+
+// awaitNothingUnread keeps rot from being found before the next publish. An origin's note that it has yet to read the first release
+// outlasts that reading by up to a second, and an origin that starts with the note reads the release again.
+func (f *farm) awaitNothingUnread() {
+	for _, m := range f.origins {
+		closely().Until(f.t, "the origin has saved that it has read the release", func() bool {
+			notes, err := os.ReadFile(filepath.Join(m.Data, "unread.json"))
+			return errors.Is(err, os.ErrNotExist) || err == nil && !bytes.Contains(notes, []byte(firstRelease))
+		})
+	}
 }
 
 func (i *interval) rotReusedPiece(m *machine) error { return i.rotReused(firstReused)(m) }

@@ -89,6 +89,7 @@ func (f *farm) rotBeforeNextRelease(rot [2]int, onHost bool) *interval {
 	} else {
 		must.Pass(f.t, f.hosts[0].end(rig.Group.Stop, false))
 	}
+	f.awaitNothingUnread()
 	i.began = f.now()
 	for n, m := range f.origins {
 		must.Pass(f.t, m.end(rig.Group.Stop, false), m.change(i.rotReused(rot[n])))
