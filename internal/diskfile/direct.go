@@ -1,14 +1,16 @@
 package diskfile
 
 import (
-	"os"
+	"cmp"
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 )
 
-// directWrites knows which sectors have been written with O_DIRECT since the kernel last filled their page. The kernel may have read that page
-// during the write. If a mapping has then stored to it, its write-back has old bytes in those sectors, and must leave them out.
+// directWrites knows which bytes have been zeroed, or written with O_DIRECT, since the kernel last filled them. The kernel may have had their page
+// during the change. If a mapping has then stored to it, its write-back has old bytes in that range, and must leave them out.
 // A drop is not enough, since before Linux 6.16 a write-back outlasts its page. No kernel fills a page that is being written back.
 // See journal/how-a-file-ends.md. The zero value is empty.
 type directWrites struct {
@@ -16,11 +18,15 @@ type directWrites struct {
 
 	mu       sync.Mutex
 	underWay map[uint64]span // by the kernel's ID
-	made     roaring64.Bitmap
+	sectors  roaring64.Bitmap
+	bytes    roaring64.Bitmap // of sectors that were zeroed in part
 }
 
-func (s span) sectors() (first, end uint64) {
-	return s.off / sector, (s.off + s.length + sector - 1) / sector
+func (s span) end() uint64 { return s.off + s.length }
+
+// wholeSectors may end before it begins.
+func (s span) wholeSectors() (first, end uint64) {
+	return (s.off + sector - 1) / sector, s.end() / sector
 }
 
 // begin comes before the node gets a write, and can be repeated. If it reports false, awaitWriteBacks must follow.
@@ -44,23 +50,25 @@ func (d *directWrites) awaitWriteBacks() {
 	defer d.writingBack.Unlock()
 }
 
-// end takes any request that has been answered by the node. If the file has pages, those of a direct write must be dropped after this.
-func (d *directWrites) end(id uint64, pagesExist bool) {
+// end takes any request that has been answered by the node. If pagesGo, the request's pages must be dropped before it is answered.
+func (d *directWrites) end(id uint64, pagesGo bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if s, begun := d.underWay[id]; begun && pagesExist {
-		d.made.AddRange(s.sectors())
+	if s, begun := d.underWay[id]; begun && pagesGo {
+		first, end := s.wholeSectors()
+		d.sectors.AddRange(first, end)
+		d.bytes.AddRange(s.off, min(first*sector, s.end()))
+		d.bytes.AddRange(max(end*sector, s.off), s.end())
 	}
 	delete(d.underWay, id)
 }
 
-// noteFill takes each read or write through the kernel's cache, after which a mapping can store to those pages.
+// noteFill takes each read or write through the kernel's cache. A write to a part of a page leaves the rest as stale as it was.
 func (d *directWrites) noteFill(s span) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if page := uint64(os.Getpagesize()); !d.made.IsEmpty() {
-		d.made.RemoveRange(s.off/page*page/sector, (s.off+s.length+page-1)/page*page/sector)
-	}
+	d.sectors.RemoveRange(s.wholeSectors())
+	d.bytes.RemoveRange(s.off, s.end())
 }
 
 // writeBack writes the parts of some mapped pages that are not stale.
@@ -68,28 +76,30 @@ func (d *directWrites) writeBack(pages []byte, off uint64, write func(part []byt
 	d.writingBack.RLock()
 	defer d.writingBack.RUnlock()
 	whole := span{off, uint64(len(pages))}
-	_, end := whole.sectors()
 	from := off
-	for _, stale := range append(d.staleSectors(whole), end) {
-		if to := min(stale*sector, off+whole.length); from < to {
+	for _, stale := range append(d.staleParts(whole), span{off: whole.end()}) {
+		if to := min(stale.off, whole.end()); from < to {
 			if err := write(pages[from-off:to-off], from); err != nil {
 				return err
 			}
 		}
-		from = (stale + 1) * sector
+		from = max(from, stale.end())
 	}
 	return nil
 }
 
-func (d *directWrites) staleSectors(s span) []uint64 {
+// staleParts are in order. They may overlap, and lie outside s.
+func (d *directWrites) staleParts(s span) []span {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	var stale, asked roaring64.Bitmap
-	asked.AddRange(s.sectors())
-	for _, write := range d.underWay {
-		stale.AddRange(write.sectors())
+	parts := slices.Collect(maps.Values(d.underWay))
+	for unit, set := range map[uint64]*roaring64.Bitmap{sector: &d.sectors, 1: &d.bytes} {
+		var asked roaring64.Bitmap
+		asked.AddRange(s.off/unit, (s.end()+unit-1)/unit)
+		for _, n := range roaring64.And(set, &asked).ToArray() {
+			parts = append(parts, span{n * unit, unit})
+		}
 	}
-	stale.Or(roaring64.And(&d.made, &asked))
-	stale.And(&asked)
-	return stale.ToArray()
+	slices.SortFunc(parts, func(a, b span) int { return cmp.Compare(a.off, b.off) })
+	return parts
 }

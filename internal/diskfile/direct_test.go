@@ -33,7 +33,15 @@ func TestAWriteBackLeavesOutWhatWasWrittenDirectlySinceItsPageWasFilled(t *testi
 	d.end(1, true)
 	expect("after the write", around...)
 	d.noteFill(span{page + 1, 1})
+	d.noteFill(span{2*page - sector, sector - 1})
+	expect("after buffered writes to other bytes of a page", around...) // N3261
+	d.noteFill(span{page, page})
 	expect("once one page has been filled", span{page, page}, around[1])
 	d.noteFill(span{2 * page, page})
 	expect("once both have been filled", whole)
+	d.begin(2, span{page + 10, 2 * sector})
+	d.end(2, true)
+	expect("after a zeroing of parts of sectors", span{page, 10}, span{page + 10 + 2*sector, 2*page - 10 - 2*sector}) // N3260
+	d.noteFill(whole)
+	expect("once that page has been filled", whole)
 }

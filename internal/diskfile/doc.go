@@ -38,7 +38,7 @@
 //   - A server hangs up, with NBD's goodbye, if and only if its file is closed. A successor connects at once if it is open. The node can so
 //     tell at any later time that a file has failed its guest, and a commit then refuses the disk.
 //   - A writable file's [pin] keeps an unmount from overtaking its last close. So a file that ends with a handle open was forced from its guest.
-//   - The write-back of a mapped page undoes no direct write; see [directWrites].
+//   - The write-back of a mapped page undoes no direct write and no zeroing; see [directWrites].
 //   - One process at a time writes through a file.
 //   - A killed program's requests fail at once, and no request overtakes its last write.
 package diskfile

@@ -218,5 +218,8 @@ func (f *file) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	if status := f.claim(in.Fh, in.Pid, false); !status.Ok() {
 		return status
 	}
+	if !f.direct.begin(in.Unique, span{in.Offset, uint64(length)}) {
+		f.direct.awaitWriteBacks()
+	}
 	return f.node.do(in.Unique, func(c *nbd.Client) error { return c.Zero(int64(in.Offset), length) })
 }

@@ -14,9 +14,10 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 )
 
-// pages are what the kernel has cached of a file. The kernel keeps them true to the disk, except in three cases, in which they are dropped:
+// pages are what the kernel has cached of a file. The kernel keeps them true to the disk, except in four cases, in which they are dropped:
 //
 //   - A page is read while an asynchronous direct write to it is under way. Linux 6.1 and 6.12 drop pages only before such a write.
+//   - A range is zeroed. The kernel clears its pages only afterwards, and [directWrites] must see them filled again.
 //   - A change has failed, or its program was killed. The page may then have bytes that the disk lacks, or lack some that the disk has.
 //   - The disk may have been restored from a copy while the file was closed.
 type pages struct {

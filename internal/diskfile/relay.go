@@ -255,10 +255,12 @@ func (r *relay) finishChange(in *fuse.InHeader, status fuse.Status, reply func()
 	r.attributes.touch()
 	changed, write := changedBy(in), (*fuse.WriteIn)(unsafe.Pointer(in))
 	stray := r.node.waiting.end(in.Unique)
-	r.direct.end(in.Unique, !stray && r.pages.exist.Load())
+	direct := in.Opcode == opWrite && writesDirectly(write) || in.Opcode == opFallocate && status.Ok()
+	pagesGo := direct && !stray && r.pages.exist.Load()
+	r.direct.end(in.Unique, pagesGo)
 	switch {
 	case stray: // releaseKilled answers it, and has dropped its pages already
-	case in.Opcode == opWrite && writesDirectly(write) && r.pages.exist.Load():
+	case pagesGo:
 		go func() { r.pages.drop(changed); reply() }()
 	case status.Ok():
 		reply()
