@@ -19,6 +19,9 @@ const (
 	sectorSize    = 512
 	walHeaderSize = 12
 	walPayload    = sectorSize - walHeaderSize - sumSize
+	// walStep is how much of a new WAL is written at once, and so the size of its folios in the page cache. A large flush pays for each
+	// folio that it covers, and a small one for each block of its folio.
+	walStep = 64 << 10
 )
 
 var errDamagedWAL = fmt.Errorf("%w: the flushed writes in its file %q are cut short or not sound", ErrDamaged, markName)
@@ -118,15 +121,15 @@ func (d *Disk) makeWALIfDue() error {
 	if !d.policy.room.take(d.claim(), walOffset(size)) {
 		return nil
 	}
-	var page []byte // One large write would get one large folio, whose every block each sync would have to look at.
+	var step []byte
 	for sector := range size {
-		page = d.salt.appendSector(page, sector, walSector{})
-		if end := walOffset(sector + 1); end%chunkSize == 0 || sector == size-1 {
-			if _, err := d.mark.WriteAt(page, end-int64(len(page))); err != nil {
+		step = d.salt.appendSector(step, sector, walSector{})
+		if end := walOffset(sector + 1); end%walStep == 0 || sector == size-1 {
+			if _, err := d.mark.WriteAt(step, end-int64(len(step))); err != nil {
 				d.freeWAL()
 				return nil //nolint:nilerr // flushes are as safe without
 			}
-			page = page[:0]
+			step = step[:0]
 		}
 	}
 	if err := d.mark.Sync(); err != nil {
