@@ -356,6 +356,7 @@ current figures. [testing/](testing) has the other testers' reports, with the le
 | [testing/dense-hosts](testing/dense-hosts.md) | Two faults of the write queue, what held under deep queues and failing disks, and five tests that failed by chance. |
 | [testing/fleet-keys-and-labels](testing/fleet-keys-and-labels.md) | Nine faults of revocation, expiry, backups and departures, and what held for tags, ephemeral hosts and outages. |
 | [testing/standalone-and-data-path](testing/standalone-and-data-path.md) | Six faults of standalone runs, exports, files and an example, and what held for the pool of workers and for publishing. |
+| [testing/links](testing/links.md) | Two ways in which a clone lost its original's disk, a drain of the wrong host, and a review of the links' records. |
 | [testing/stages-and-changes](testing/stages-and-changes.md) | Six faults of staged publishes, `--base`, `verify` and `--wait`, and what held for overlays and reflink copies. |
 | [testing/gaps](testing/gaps.md) | A second reading of the fixes to verdicts, dead files and saves: seven more faults fixed, and one left open. |
 | [testing/ends](testing/ends.md) | Sound work on a `--file` under pauses and restarts, two fixes of forced unmounts, and ways to close N2927. |

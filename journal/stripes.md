@@ -49,6 +49,7 @@ and so add bytes to every next release.
 
 **Records (d91b8d51).** After the greeting, a piece is one AES-GCM record under a key from the TLS exporter. It is sealed from where it lies and
 opened into its buffer. Keys belong to one session and one direction, and a revocation closes the same socket as before.
+A link whose TLS has chosen ChaCha20 keeps that (N3302). [testing/links](testing/links.md) times the records alone.
 
 ## Each change by itself
 
