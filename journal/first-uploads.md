@@ -27,18 +27,41 @@ a clock that drifts cannot hide a queue on the way out. On 5 hosts and 4 busy co
 
 The second build also had a larger default budget, so its hosts took more. The publisher shared those cores with the hosts.
 
-## The result
+## With many hosts it still collapsed
 
-**The aim is missed, at 0.96.** One pair on 40 hosts and 32 cores:
+That was not enough for 40 hosts. One pair on 32 cores:
 
 | Build | Publish + slowest boot, s | Daemons' CPU-s | Hosts' MB in the storm | Origins' MB in the storm |
 |---|---|---|---|---|
 | 7247799c | 25.24 + 14.58 = 39.82 | 359.8 | 17,411 | 225 |
 | 3c58f782 | 25.33 + 12.81 = 38.14 | 316.8 | 11,123 | 338 |
 
-**The origins send more during the storm than before.** Hosts had only about 37% of what they then read, which is less than they had room for.
-So at 40 hosts something still limits idle work. A host's share probably waits in one queue with the rest, for the next leaves too.
-Letting shares go first, and larger windows for idle work, are the next things to try.
+**The wrong guess was that shares waited behind the filling** (N3320). The origins' counters were read every 2 s, with 40 hosts on 4 cores and guests that read next to nothing.
+The hosts kept up while the publisher was short of processors. Whenever the upload filled the inward links, each origin fell to about 5 MB/s, long after the filling had ended.
+
+The least window holds four batches, so each of 40 links seldom has a turn. TCP then starts slowly again, and a batch takes several round trips, each with an ack that waits behind the upload.
+Only the last of those waits was taken off. The rest looked like a queue on the way out, which kept the window small and the turns rare. This account fits the rates and the cure, but TCP's own state was not looked at.
+
+For a batch of idle work, the origin now takes off three more such waits, and at most 60 ms more (386c87fa). Other multiples were not tried.
+The cost is that a real queue of that length can hide on the way out, while the way back is queued too. A batch with anything more urgent is judged as before.
+
+## The result
+
+**The aim is missed, at 0.90 in the better run and 1.03 in the worse.** These are one sitting's runs on 40 hosts and 32 cores, in their order, between storms of `private`:
+
+| Build | Publish + slowest boot, s | Daemons' CPU-s | Hosts' MB in the storm | Origins' MB before it; in it |
+|---|---|---|---|---|
+| 386c87fa | 26.36 + 14.24 = 40.60 | 384.5 | 1,239 | 1,573; 7 |
+| 7247799c | 24.66 + 14.82 = 39.48 | 368.4 | 17,035 | 1,854; 350 |
+| 386c87fa | 26.00 + 9.65 = 35.65 | 230.3 | 1,098 | 1,604; 6 |
+
+The filling stays, since hosts now have nearly all that they read. The two runs of 386c87fa moved the same bytes, and differ by 154 CPU-s.
+The first probably paid for memory that the VM had never touched, as full caches need more than `private` does. That was not checked.
+
+**The publish took 5 to 7% longer.** The hosts' acks now share the origins' inward links with the upload, which may be why.
+The aim needs 31.6 s in all, which leaves under 7 s for the boots after even 7247799c's upload. With next to nothing left to fetch, they took 9.65 s on processors that were 82% busy.
+
+An upload that never lets its queue drain outlasts the estimate of the way back, which loses 20 ms in 100 s. No upload that long was tried.
 
 The judge keeps caches on tmpfs, where a host fills only an eighth of its memory budget. That rule [has its reasons](filling-hosts.md), and was left alone.
 The floor is the upload, which the origins' links hold to 23 s, and a boot in which every piece is decoded on demand.

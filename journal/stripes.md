@@ -108,7 +108,15 @@ At first, one placed piece ended the use of stripes, so only replayed traces eve
 | `blind` | 314.4; 15.26; 519 | 324.1; 14.69; 519 |
 
 **So beside the last release, processor time is level, and the slowest boots were 9% and 4% longer.** The guests' own time was 13% and 5% higher in those runs.
-Whether that is the machine or the build was not found out.
+A later sitting of three pairs did not repeat the 9%. `blind` was not run again.
+
+| `private`, by turns | Slowest boot, s | Daemons' CPU-s | Origins' MB |
+|---|---|---|---|
+| 7247799c | 13.01, 11.92, 12.11 | 291, 260, 267 | 934 to 935 |
+| 386c87fa | 12.50, 12.35, 12.24 | 255, 257, 256 | 933 |
+
+The medians differ by 2%, which is within 7247799c's own range, so a loss of a few percent is neither shown nor ruled out.
+With 5 hosts on 4 busy cores, nine runs each gave medians of 10.36 s for the same change and 10.10 for 79c65212, in ranges of 8.8 to 11.6 and 8.6 to 13.3. The first two rounds of those looked like a loss of 9% or more, and the third reversed it.
 
 **dnbd3 is still ahead** with 6 hosts on those 4 cores, where new memory is dear. In one pair each, `private` took 14.7 s and 42 CPU-s against its 13.7 and 32,
 and `blind` 18.6 and 48 against 15.2 and 35.
