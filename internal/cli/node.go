@@ -36,7 +36,7 @@ type nodeCommand struct {
 	Site      string      `placeholder:"NAME" help:"This host's site. A piece enters each site once."`
 	Rack      string      `help:"This host's rack. A piece enters each rack once (default: its subnet)."`
 	CacheSize config.Size `help:"The most that the cache keeps on disk (default: half of the room on its disk, from 20GiB to 128GiB; on tmpfs, 20GiB)."`
-	Memory    config.Size `help:"The most memory that the node uses, apart from the kernel's buffers and guests' own. It needs 64MiB, and 8MiB for each disk (default: an eighth of the machine's, from 256MiB to 4GiB, or to 8GiB on the largest, and at most half of its cgroup's)."`
+	Memory    config.Size `help:"The most memory that the node uses, apart from the kernel's buffers and guests' own. It needs 64MiB, and 8MiB for each disk (default: an eighth of the machine's, from 256MiB to about 8GiB, and at most half of its cgroup's)."`
 	// BackgroundRate leaves the link to other traffic. It is off because placement already yields to guests, and a cap leaves more
 	// of a release to be fetched during its boots. Set it on a metered or shared link. See journal/filling-hosts.md.
 	BackgroundRate config.Rate   `placeholder:"RATE" help:"The most that placing and warming on publish fetch, such as 10MB/s (default: no cap)."`
