@@ -42,13 +42,12 @@ Entries from before 0.7.0 name scripts in `test/known`. Those are now in `test/s
 | [busy-full-links](busy-full-links.md) | While reads wait on a host, its allowance for starvation no longer hides that its link is full. | Yes. |
 | [origin-pacing](origin-pacing.md) | An origin goes on pacing its network card, which halves the worst read of 240 hosts. | Yes. |
 | [gathering](gathering.md) | Requests to an origin gather while its link has a queue, and packs are not read ahead. | Yes. |
-| [inlets](inlets.md) | Sealing a piece once, and relaying it unopened | It saved no processor time, and a revoked host could have read pieces from the wire. | [stripes](stripes.md) | 3aaa6952 |
-| Letting only 40 hosts ask the origins, reading cached pieces unannounced, and the floors of a cold storm. | Inlets and the unannounced reads were taken out again. The floors stand. |
+| [inlets](inlets.md) | Letting only 40 hosts ask the origins, reading cached pieces unannounced, and the floors of a cold storm. | Inlets and the unannounced reads were taken out again. The floors stand. |
 | [farm-costs](farm-costs.md) | Small rows are pooled to bound a host's links, and an origin does not hash what it sends. | Yes, but unused links now close after 10 s. [overload](overload.md) and [starvation](starvation.md) correct its guesses about 1,000 nodes. |
 | [cold-store](cold-store.md) | In a storm, an origin reads its disk directly, on one thread and into huge pages. | Yes. |
 | [roster](roster.md) | Each host holds one open request to each origin, which carries the roster. | Yes. Since [roster-differences](roster-differences.md) it carries only what changed. |
 | [roster-differences](roster-differences.md) | A host checks in with checksums of its roster, and returning hosts are not told of each other. | Yes. |
-| [stripes](stripes.md) | An empty site routes what is read together through one delegate, and links seal a piece as one record. It has a cold host's floor. | Yes, but its targets are missed. |
+| [stripes](stripes.md) | An empty site routes what is read together through one delegate. It has a cold host's floor. | Yes, but its targets are missed. |
 | [connections](connections.md) | One package accepts and dials all connections, and strangers get a fixed share of descriptors. | Yes. |
 | [addresses](addresses.md) | A host ranks its addresses, offers several, chooses again when the network changes, and keeps its ID unless it could be a clone. | Yes. |
 | [drain](drain.md) | A draining host counts as down while it has VMs, and then leaves the grid. | Yes. |
@@ -56,6 +55,8 @@ Entries from before 0.7.0 name scripts in `test/known`. Those are now in `test/s
 
 | A design that lost | Why | Entry | Commit |
 |---|---|---|---|
+| Sealing a piece once, and relaying it unopened | It saved no processor time, and a revoked host could have read pieces from the wire. | [stripes](stripes.md) | 3aaa6952 |
+| Records of our own, one for each piece, in place of TLS's | They saved about 1% of a cold host's processor time, which does not pay for a cipher's framing by hand. | [stripes](stripes.md) | d91b8d51 |
 | Reads that skip their route, and go straight to an origin or to any holder | With no plan, a simulated boot took 9.3 to 10.5 s against 8.2. | [routing](routing.md) | 86c594b |
 | Never splitting a rack, or splitting it a few slots at a time | They were tried to make a join move less. A row still splits at once. | [uneven-targets](uneven-targets.md) | cf106e4, 68de8b3 |
 | Guessing a link's speed from the host's own traffic | That measures demand, so the hosts that boot first look fast. | [measured-speed](measured-speed.md) | 89b05cf |

@@ -69,6 +69,9 @@ Rounds and records were not timed apart. Stripes of 32 lie between the two sizes
 
 ## What lost
 
+**Records** were taken out again after [their second reading](testing/links.md). Alone they saved about 0.13 CPU-s a GB, or 1% of a host's time in `private`, and they had
+already needed one fix. That does not pay for framing a cipher by hand. The figures below and above still include them.
+
 **Sealing once** (3aaa6952, taken out by 344320fa) used a key made from the piece's name. It can save only the sealing, which is 0.17 CPU-s,
 since every host must open a piece to check and decode it. Keeping and copying the sealed form cost more than that. It was also
 less private. Equal pieces looked equal on every link, and a revoked host knows the names, so it could have read them from the wire.

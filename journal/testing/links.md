@@ -38,7 +38,7 @@ of 40 KiB, with both ends in one process. The cells are CPU-s a GB, in alternati
 
 The means differ by 0.13, and the runs are noisy. A host in `private` receives 0.4 GB and sends about as much, so that is about 1% of its 5.4 CPU-s.
 Against it stand 160 lines of cryptography, a second way to carry a link, and choices that TLS made for us, of which N3302 was one.
-The records were left in.
+The tester left the records in, and they were taken out afterwards.
 
 ## What held
 

@@ -76,12 +76,12 @@ func (c *Caller) RunOn(ctx context.Context, self string, raw net.Conn, ring *key
 	c.socket.Store(socket)
 	defer context.AfterFunc(ctx, func() { raw.Close() })()
 	conn, watch := clientOn(socket, config), ring.Watcher()
-	hello, stream, err := greet(conn, wire.Message{Addr: self, Site: c.Site, Records: true})
+	hello, err := greet(conn, self, c.Site)
 	if err != nil {
 		return err
 	}
 	watch(conn)
-	e, began := newExchange(conn, stream, c.out), time.Now()
+	e, began := newExchange(conn, c.out), time.Now()
 	c.exchange.Store(e)
 	receive(hello)
 	e.others.Deliver()

@@ -1,10 +1,8 @@
 package link
 
 import (
-	"cmp"
 	"crypto/tls"
 	"fmt"
-	"io"
 	"net"
 	"time"
 
@@ -34,36 +32,12 @@ func clientOn(socket *socket, config *tls.Config) *tls.Conn {
 	return tls.Client(socket, config)
 }
 
-// greet is the caller's side of the exchange of Hello. It returns the server's, and what carries the link from then on.
-func greet(conn *tls.Conn, own wire.Message) (*wire.Message, io.ReadWriter, error) {
+// greet exchanges Hello, and returns the other end's.
+func greet(conn *tls.Conn, self, site string) (*wire.Message, error) {
 	_ = conn.SetDeadline(time.Now().Add(handshakeTime)) // fails only if closed, as the write then does
-	own.Kind, own.Size = wire.Hello, wire.Version
-	if _, err := conn.Write(wire.Append(nil, &own)); err != nil {
-		return nil, nil, err
+	if _, err := conn.Write(wire.Append(nil, &wire.Message{Kind: wire.Hello, Size: wire.Version, Addr: self, Site: site})); err != nil {
+		return nil, err
 	}
-	hello, err := readHello(conn)
-	if err != nil {
-		return nil, nil, err
-	}
-	return hello, carrier(conn, own.Records && hello.Records, true), conn.SetDeadline(time.Time{})
-}
-
-// welcome is the server's side. It answers only once it has read the caller's Hello, and says nothing more until it is asked.
-// So neither end's TLS can have read ahead into the records.
-func welcome(conn *tls.Conn, self, site string) (*wire.Message, io.ReadWriter, error) {
-	_ = conn.SetDeadline(time.Now().Add(handshakeTime)) // fails only if closed, as the read then does
-	hello, err := readHello(conn)
-	// TLS chooses ChaCha20 if either end lacks instructions for AES. AES is then ten times slower, and its timing depends on the key.
-	hasAES := conn.ConnectionState().CipherSuite != tls.TLS_CHACHA20_POLY1305_SHA256
-	own := wire.Message{Kind: wire.Hello, Size: wire.Version, Addr: self, Site: site, Records: err == nil && hello.Records && hasAES}
-	_, unsent := conn.Write(wire.Append(nil, &own))
-	if err := cmp.Or(err, unsent); err != nil { // a caller of another version has been told ours
-		return nil, nil, err
-	}
-	return hello, carrier(conn, own.Records, false), conn.SetDeadline(time.Time{})
-}
-
-func readHello(conn *tls.Conn) (*wire.Message, error) {
 	var hello wire.Message
 	if err := (&wire.Decoder{From: conn}).Read(&hello); err != nil {
 		return nil, err
@@ -74,14 +48,7 @@ func readHello(conn *tls.Conn) (*wire.Message, error) {
 	if hello.Size != wire.Version {
 		return nil, &VersionError{hello.Size}
 	}
-	return &hello, nil
-}
-
-func carrier(conn *tls.Conn, records, caller bool) io.ReadWriter {
-	if records {
-		return newRecords(conn, caller)
-	}
-	return conn
+	return &hello, conn.SetDeadline(time.Time{})
 }
 
 // VersionError says that the other end runs a Swarmboot that this one cannot talk to.

@@ -1,4 +1,4 @@
-// Package link carries wire messages over TLS, in larger records than its own if both ends can (records.go). A Caller dials and asks, and a Server answers many callers, each through a Client.
+// Package link carries wire messages over TLS. A Caller dials and asks, and a Server answers many callers, each through a Client.
 //
 // # A link's life
 //

@@ -2,7 +2,6 @@ package link
 
 import (
 	"crypto/tls"
-	"io"
 	"sync"
 
 	"swarmboot/internal/swarm/wire"
@@ -16,9 +15,8 @@ const maxHold = 256 << 10
 // answers itself, in one go: waking another thread would cost more than most of them do.
 // Its writer takes what others send meanwhile, and whatever would make the reader wait.
 type exchange struct {
-	conn   *tls.Conn
-	stream io.ReadWriter // conn, or the records that have replaced its own
-	out    *outbox
+	conn *tls.Conn
+	out  *outbox
 	// writePieces, if set, adds to a batch after its small messages.
 	writePieces func() error
 
@@ -29,8 +27,8 @@ type exchange struct {
 }
 
 // newExchange takes over a connection that has been greeted. It must be called by the goroutine that will run it.
-func newExchange(conn *tls.Conn, stream io.ReadWriter, out *outbox) *exchange {
-	e := &exchange{conn: conn, stream: stream, out: out}
+func newExchange(conn *tls.Conn, out *outbox) *exchange {
+	e := &exchange{conn: conn, out: out}
 	e.socket().adopt(e.answer)
 	return e
 }
@@ -54,7 +52,7 @@ func (e *exchange) run(receive func(*wire.Message)) error {
 			}
 		}
 	}()
-	decoder := wire.Decoder{From: e.stream}
+	decoder := wire.Decoder{From: e.conn}
 	var m wire.Message
 	err := decoder.Read(&m)
 	for ; err == nil; err = decoder.Read(&m) {
@@ -109,7 +107,7 @@ func (e *exchange) sendBatch(wait bool) (done bool, err error) {
 	socket.gather()
 	e.frames, err = e.out.take(e.frames[:0])
 	if err == nil {
-		_, err = e.stream.Write(e.frames)
+		_, err = e.conn.Write(e.frames)
 	}
 	if err == nil && e.writePieces != nil {
 		err = e.writePieces()

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 
 	"swarmboot/internal/platform/gate"
-	"swarmboot/internal/swarm/wire"
 )
 
 // Identify has the server give its host's ID in each Hello from now on.
@@ -26,7 +25,7 @@ func Identity(ctx context.Context, addr string, config *tls.Config) (string, err
 	}
 	defer raw.Close()
 	defer context.AfterFunc(ctx, func() { raw.Close() })()
-	hello, _, err := greet(clientOn(&socket{Conn: raw}, config), wire.Message{})
+	hello, err := greet(clientOn(&socket{Conn: raw}, config), "", "")
 	if err != nil {
 		return "", err
 	}

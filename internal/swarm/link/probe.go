@@ -26,7 +26,7 @@ func DialProbe(ctx context.Context, addr string, config *tls.Config) (*Probe, er
 	defer context.AfterFunc(ctx, func() { raw.Close() })()
 	p := &Probe{socket: &socket{Conn: raw}}
 	p.conn = clientOn(p.socket, config)
-	if _, _, err := greet(p.conn, wire.Message{}); err != nil {
+	if _, err := greet(p.conn, "", ""); err != nil {
 		raw.Close()
 		return nil, err
 	}

@@ -108,9 +108,9 @@ func (s *Server) Serve(ctx context.Context, conn *tls.Conn, handler Handler) {
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { raw.Close() })()
 	raw.tuneForPieces()
-	hello, stream, err := welcome(conn, s.identity(), s.Site)
+	hello, err := greet(conn, s.identity(), s.Site)
 	if err == nil {
-		c := &Client{server: s, ctx: ctx, addr: hello.Addr, site: hello.Site, exchange: newExchange(conn, stream, newOutbox()), pulls: newPulls()}
+		c := &Client{server: s, ctx: ctx, addr: hello.Addr, site: hello.Site, exchange: newExchange(conn, newOutbox()), pulls: newPulls()}
 		c.writePieces = c.writeDue
 		c.route = route{local: raw.LocalAddr(), remote: raw.RemoteAddr()}
 		s.locked(func() {
@@ -333,9 +333,9 @@ func (c *Client) writePiece(item sendqueue.Item) (int, error) {
 
 func (c *Client) write(m *wire.Message) error {
 	c.frames = wire.Append(c.frames[:0], m)
-	_, err := c.stream.Write(c.frames)
+	_, err := c.conn.Write(c.frames)
 	if err == nil && len(m.Data) > 0 {
-		_, err = c.stream.Write(m.Data)
+		_, err = c.conn.Write(m.Data)
 	}
 	return err
 }

@@ -106,13 +106,6 @@ func (s *socket) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// extend lets add append to what is being gathered.
-func (s *socket) extend(add func(batch []byte) []byte) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	*s.batch = add(*s.batch)
-}
-
 // send writes all of p or, unless it may wait, as much as the kernel takes.
 func (s *socket) send(p []byte, wait bool) (sent int, err error) {
 	if s.raw == nil && wait {

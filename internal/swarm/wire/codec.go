@@ -27,11 +27,7 @@ func Append(buf []byte, m *Message) []byte {
 	if m.Stripe != 0 {
 		buf = Append(buf, &Message{Kind: stripe, Guest: Guest(m.Stripe)})
 	}
-	rank := m.Rank
-	if m.Records {
-		rank = 1
-	}
-	buf = append(buf, byte(m.Kind), byte(m.Urgency), byte(m.Mode), byte(rank))
+	buf = append(buf, byte(m.Kind), byte(m.Urgency), byte(m.Mode), byte(m.Rank))
 	if m.Kind == Piece {
 		buf = be.AppendUint32(buf, micros(m.Origin))
 	} else {
@@ -63,17 +59,12 @@ type Decoder struct {
 // Read decodes the next frame into m. Its slices are the caller's own.
 func (d *Decoder) Read(m *Message) error {
 	err := d.readFrame(m)
-	if err != nil || m.Kind != stripe {
-		return err
+	if err == nil && m.Kind == stripe {
+		number := uint32(m.Guest)
+		err = d.readFrame(m)
+		m.Stripe = number
 	}
-	number := uint32(m.Guest)
-	if err := d.readFrame(m); err != nil {
-		return err
-	} else if m.Kind != Ask {
-		return fmt.Errorf("%w: kind %d cannot have a stripe", ErrMalformed, m.Kind)
-	}
-	m.Stripe = number
-	return nil
+	return err
 }
 
 func (d *Decoder) readFrame(m *Message) error {
@@ -90,7 +81,6 @@ func (d *Decoder) readFrame(m *Message) error {
 	}
 	if m.Kind == Hello {
 		m.Name, m.Site = piece.Name{}, string(bytes.TrimRight(h[20:], "\x00"))
-		m.Rank, m.Records = 0, m.Rank == 1
 	}
 	length := be.Uint32(h[16:])
 	switch {

@@ -70,7 +70,6 @@ type Message struct {
 	Guest   Guest
 	Size    uint32
 	Stripe  uint32
-	Records bool // in a Hello, the offer of larger records than those of TLS; it travels as a Rank of 1
 	Time    time.Duration
 	Origin  time.Duration // the part of Time that went on waiting for an origin
 	Name    piece.Name
