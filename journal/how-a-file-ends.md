@@ -53,3 +53,4 @@ direct write's lock and would have hidden that.
 The second design needs no clock and keeps no data. No kernel fills a page while it is being written back, so a fill is the event after which every write-back of that page is fresh.
 A direct write also waits for the write-backs that began before it. A guest that uses only `O_DIRECT` pays for one entry in a map for each write.
 The sectors are known only to one server, so a write-back that spans a kill of the server can still undo a write that raced with it, as on ext4. That was not seen.
+[A later test](testing/flushes.md) extended the rule to zeroing, and found that a buffered write must not count as a fill of its whole page.

@@ -66,7 +66,7 @@ Through a node, fio wrote with `--fsync=1` at depth 1, by turns with 7247799c on
 | 4 KiB | 1,668, 1,118, 1,688; 2,248, 2,155, 1,777 | 1,777, 1,919, 1,622; 3,522, 2,939, 3,084 |
 | 128 KiB | 770, 1,049, 1,151; 1,295, 1,057, 561 | 842, 829, 675; 1,017, 889, 864 |
 
-In the first sitting the new node kept no processors awake. **Flushes of 128 KiB are about a fifth slower by the medians, and that is open.** The WAL takes only seven of them before the log is synced.
+In the first sitting the new node kept no processors awake. **Flushes of 128 KiB were about a fifth slower by the medians,** until [the WAL got larger folios](testing/flushes.md#flushes-of-128-kib). The WAL takes only seven of them before the log is synced.
 Five more runs gave 0.75 of 7247799c's rate. Sending such flushes past the WAL gave 0.68, since the log no longer has zeros ahead. A larger WAL, or zeros for that case alone, was not tried.
 In those two sittings, unflushed writes of 128 KiB at depth 16 ran at 0.77 and 0.94 of 7247799c's rate. They never reach the WAL, and the cause was not found.
 
