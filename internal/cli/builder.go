@@ -66,7 +66,7 @@ func (b *builder) run(ctx context.Context) error {
 	var unfinished error
 	code, err := supervisor.Run(ctx, cmd, supervisor.Hooks{
 		Started:   func() {},
-		Succeeded: func(leftovers func() []process.ID) { left, unfinished = b.awaitLeftovers(ctx, leftovers) },
+		Succeeded: func(pid int, leftovers func() []process.ID) { left, unfinished = b.awaitLeftovers(ctx, pid, leftovers) },
 	})
 	after := b.states()
 	switch {
@@ -105,7 +105,7 @@ func (b *builder) refuseWriters() (err error) {
 
 // awaitLeftovers waits for the processes that the command left behind, as long as they may be writing the files. The rest are
 // about to be ended, which must not cut a write short.
-func (b *builder) awaitLeftovers(ctx context.Context, leftovers func() []process.ID) ([]source.State, error) {
+func (b *builder) awaitLeftovers(ctx context.Context, pid int, leftovers func() []process.ID) ([]source.State, error) {
 	state, since := b.states(), time.Now()
 	for {
 		running := slices.DeleteFunc(leftovers(), process.ID.Dying)
@@ -115,7 +115,7 @@ func (b *builder) awaitLeftovers(ctx context.Context, leftovers func() []process
 		switch {
 		case len(running) == 0:
 			return state, nil
-		case time.Since(since) > leftoverPatience && slices.ContainsFunc(running, isBackgroundJob):
+		case time.Since(since) > leftoverPatience && slices.ContainsFunc(running, func(id process.ID) bool { return isBackgroundJob(id, pid) }):
 			return state, errors.New("a background job has not ended")
 		case time.Since(since) > leftoverPatience:
 			b.log.Warn("the builder has left processes behind, which held up the publish and are ended now", "count", len(running), "first", running[0].Name())
@@ -127,11 +127,11 @@ func (b *builder) awaitLeftovers(ctx context.Context, leftovers func() []process
 }
 
 // isBackgroundJob tells a part of the build, which may write however long it has been quiet, from an agent or a daemon.
-// Those take a session of their own. In doubt it is the first, since a refusal spends no name.
-func isBackgroundJob(leftover process.ID) bool {
+// Those leave the builder's session, which is ours unless the builder has begun one. In doubt it is the first, since a refusal spends no name.
+func isBackgroundJob(leftover process.ID, builderPID int) bool {
 	ours, _ := unix.Getsid(0) // which cannot fail
 	theirs, err := unix.Getsid(leftover.PID)
-	return err != nil || theirs == ours
+	return err != nil || theirs == ours || theirs == builderPID
 }
 
 // advise spares the user a second build.

@@ -70,7 +70,7 @@ func (j *Job) Run(ctx context.Context) (verdict Verdict, err error) {
 				go j.reportStart(running)
 			}
 		},
-		Succeeded: func(descendants func() []process.ID) {
+		Succeeded: func(_ int, descendants func() []process.ID) {
 			stopWatching()
 			if ctx.Err() == nil { // a job that was told to stop has failed already
 				verdict = j.judge(ctx, descendants)

@@ -79,6 +79,8 @@ func TestAQuietBackgroundJobOfABuilderSpendsNoName(t *testing.T) {
 	o.image("whole", "gen:16MiB")
 	const publish = "publish disk.raw --name a"
 	o.fails(publish+o.script("forgets", "head -c 1M whole >disk.raw; (sleep 600; cat whole >disk.raw) &"), 1, "still at work on disk.raw")
+	// N3350: the builder leads a session itself, as it also does on a terminal if SIGHUP is ignored.
+	o.fails(publish+" -- setsid --wait sh forgets.sh", 1, "still at work on disk.raw")
 	o.run(publish + o.script("agent", "setsid sh -c 'touch detached; sleep 600' &\n"+awaitFile("detached")+"cp whole disk.raw"))
 	o.expectImage("a", "whole")
 }

@@ -61,6 +61,7 @@ type keeperOrder struct {
 type report struct {
 	Failure string
 	Passing bool // the host is short of a resource, so a retry may succeed
+	Command int  // its PID, once it has started
 	Code    int
 	// Adopter is the keeper's PID if the command has left processes behind. They run on until Run orders their end.
 	Adopter int

@@ -51,7 +51,7 @@ func supervise(line, gate *os.File) {
 		_ = reports.Encode(failureReport(err))
 		return
 	}
-	_ = reports.Encode(report{})
+	_ = reports.Encode(report{Command: k.command})
 	go func() {
 		defer close(k.orders)
 		for {

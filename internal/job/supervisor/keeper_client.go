@@ -75,7 +75,7 @@ func (c *keeperClient) await(guard *exec.Cmd, line *os.File, hooks Hooks) ending
 	}
 	endErr := reports.Decode(&end)
 	if endErr == nil && failIfStopped(end.Code, end.Signals) == 0 {
-		hooks.Succeeded(end.leftovers)
+		hooks.Succeeded(start.Command, end.leftovers)
 	}
 	c.send(keeperOrder{EndLeftovers: true})
 	_, _ = io.Copy(io.Discard, line) // a reset is as good as an end

@@ -18,7 +18,8 @@ const signalSpread = 50 * time.Millisecond
 type Hooks struct {
 	Started func()
 	// Succeeded is called if the command exits with 0. What it has left behind runs on until the call returns, and leftovers lists that.
-	Succeeded func(leftovers func() []process.ID)
+	// pid was the command's, and still names any session that it began.
+	Succeeded func(pid int, leftovers func() []process.ID)
 }
 
 // Run runs a job in this process's stead. The command gets each of our signals, and everything
