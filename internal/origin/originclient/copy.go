@@ -86,7 +86,7 @@ func (c *Client) CopyPieces(ctx context.Context, st *store.Store, names []piece.
 }
 
 func (c *Client) copyBatch(ctx context.Context, origin string, st *store.Store, names []piece.Name) error {
-	release, err := st.Pin(ctx) // or the copy could take the room that gc has made for itself
+	release, err := st.Pin(ctx) // or an index page could arrive just after gc has judged its pieces unused
 	if err != nil {
 		return err
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// salvagePieces are about 500 MB. gc waits while so many are fetched.
+	// salvagePieces are about 500 MB. gc's deletions wait while so many are fetched.
 	salvagePieces = 16384
 	// salvagePause is how long the hosts are not asked again for a piece that they lacked, since many images may share it.
 	salvagePause = 10 * time.Second
@@ -87,7 +87,7 @@ func (r *Replica) fetchFromHosts(ctx context.Context, image store.Record) bool {
 
 // salvage stores those of some pieces that the hosts supply, and returns their number.
 func (r *Replica) salvage(ctx context.Context, names []piece.Name) (int, error) {
-	release, err := r.config.Store.Pin(ctx) // or the copy could take the room that gc has made for itself
+	release, err := r.config.Store.Pin(ctx) // or an index page could arrive just after gc has judged its pieces unused
 	if err != nil {
 		return 0, err
 	}
