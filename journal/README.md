@@ -378,6 +378,7 @@ current figures. [testing/](testing) has the other testers' reports, with the le
 | [testing/finding-the-rooms](testing/finding-the-rooms.md) | Fifteen changes looked up in the guide to the code, seven small bugs of the page and of boxes, and five words with one meaning each. |
 | [testing/second-reading](testing/second-reading.md) | The rewritten manual beside that of 0.6.0, and seven small fixes tried on a real farm. |
 | [testing/record](testing/record.md) | A record of clients under 390 faults, three finds about names and paths, and what held in half-upgraded farms. |
+| [testing/spends](testing/spends.md) | Two ways to spend a name, two causes of one chance failure, and what held for followed builds and the dealt rereading. |
 | [testing/earlier-cases](testing/earlier-cases.md) | The earlier bugs' 356 scripts against 0.7.0, one regression, and a second reading of the harness and the virtual clock. |
 | [testing/whole](testing/whole.md) | Two ways to publish a part with the wrong bytes, what held for parts, and a reading of the manual's new passages. |
 | [testing/flushes](testing/flushes.md) | The WAL under power losses on three file systems, larger folios for it, and three wrong answers of a mapped `--file`, one still open. |

@@ -28,7 +28,7 @@ arrival order would also share the reading, but a small image would wait behind 
 | **The origins begin at opposite ends of their packs, and tell each other what they have read** | Chosen. They meet where their speeds put them, at 16 bytes a piece on the wire |
 
 No origin is responsible for a part, so no part can be forgotten. An origin passes the check only if it has read or heard of each piece, and one that hears nothing reads everything. That is also the whole
-rolling upgrade: 0.6.0 ignores `dealt`, and refuses `/readings`. Another origin's word counts only while its lease lasts, and never toward *safe*.
+rolling upgrade: 0.6.0 ignores `dealt`, and refuses `/readings`. Another origin's word counts only while its lease lasts, never once the upload has dropped an origin (N3232), and never toward *safe*.
 
 Promise 6 now says that each reused piece has been read by an origin, where it said that one origin had read them all. A name is spent on a lost piece only if it has rotted on one origin and the other loses its disk, as before.
 
@@ -122,6 +122,6 @@ The first arrangement of three origins had them start at 0, the end and the midd
 `TestNoNameIsSpentOverRot` in the history check rots pieces where each origin begins and ends. It holds the publish up, runs `gc` and `backup`, and kills the publisher and origins. With origins planted that each leave the reading to the other, it reports the spent name.
 `TestRotSpendsNoNameWhileOnlyOneOriginIsUpgraded` does the like with one origin of 0.6.0.
 
-The planted case failed once, and then passed 37 times. The cause was its set-up (N3231), which took a piece for reused if the next release had its surroundings. With 5 seeds of 250, such as 534610515,
-the last such piece was cut otherwise, so the bug had no rot to miss. The set-up now publishes the next release into a scratch store, and looks there. We had first suspected two other readings that could find the rot:
+The planted case failed once, and then passed 37 times. One cause was its set-up (N3231), which took a piece for reused if the next release had its surroundings. With 5 seeds of 250, such as 534610515,
+the last such piece was cut otherwise, so the bug had no rot to miss. The set-up now publishes the next release into a scratch store, and looks there. [A second cause](testing/spends.md) was an origin that read the release again as it started. We had first suspected two other readings that could find the rot:
 the making of recipes, and the proof's slow path after any loss. The planted build has neither.
