@@ -104,6 +104,46 @@ func TestWhatALeaseIsToldDuringACollectionStays(t *testing.T) {
 	}
 }
 
+// A copy from a peer has no lease. It pins the store while it adds pieces, and takes the image for whole once nothing is missing.
+// It comes at each of the four times that the collection asks for the names, and last as the pack is being deleted.
+func TestWhatACopyFindsDuringACollectionStays(t *testing.T) {
+	for moment := range int32(5) {
+		t.Run(fmt.Sprint(moment), func(t *testing.T) {
+			disk := crashfs.New(1)
+			s, old, copied := open(t, disk, "store"), newImage("old", 0, 40, 1), newImage("copied", 0, 40, 2)
+			must.Pass(t, old.publish(s), s.Remove("old"))
+			var copying errgroup.Group
+			var steps atomic.Int32
+			step := func() {
+				if steps.Add(1)-1 != moment {
+					return
+				}
+				done := make(chan struct{})
+				copying.Go(func() error {
+					defer close(done)
+					defer must.Get(s.Pin(t.Context()))()
+					return copied.upload(s)
+				})
+				select {
+				case <-done:
+				case <-time.After(100 * time.Millisecond): // the deletion has the lock
+				}
+			}
+			plan := freeRemoved(s)
+			plan.Named = func() []Record { step(); return []Record{copied.Record} }
+			disk.SetHook(func(op crashfs.Op) error {
+				if op.Kind == crashfs.Remove && strings.Contains(op.Path, packsDir) {
+					step()
+				}
+				return nil
+			})
+			_, err := s.Collect(t.Context(), plan)
+			must.Pass(t, err, copying.Wait())
+			copied.mustBeReadable(t, s)
+		})
+	}
+}
+
 func TestAClosedLeaseKeepsNothing(t *testing.T) {
 	s, old := open(t, crashfs.New(1), "store"), newImage("old", 0, 40, 1)
 	must.Pass(t, old.publish(s), s.Remove("old"))
