@@ -26,6 +26,9 @@ as [origins-word](../origins-word.md) describes. That is not mended, and the scr
 **N3282: an origin's silence excused itself while the other was on trial.** That put off suspecting it by 300 ms. The scenario `pause-is-no-queue` showed this, and had been deleted.
 It is back with its old transcript (fcfab944).
 
+**Not mended: `on-time-without-slack-in-origins-links` has lost half of its margin.** Beside one other farm, its worst read took 1.81 to 2.02 s in five runs, so one failed.
+It took 1.84 and 1.86 s before the three fixes, and 1.70 and 1.71 s at 79c65212. The cause was not found.
+
 ## What held
 
 - `test/faults` passed before the fixes and after them.
