@@ -80,7 +80,8 @@ func (b *build) hasSent(data []byte) bool {
 func (b *build) write(data []byte, at int64) {
 	file := must.Get(os.OpenFile(b.path, os.O_WRONLY|os.O_CREATE, 0o600))
 	must.Get(file.WriteAt(data, at))
-	must.Pass(b.t, file.Close())
+	// A write moves the file's time before its bytes, so a look in between may read the old ones and see no later change.
+	must.Pass(b.t, file.Close(), os.Chtimes(b.path, time.Time{}, time.Now()))
 	b.awaitSent(data)
 }
 
