@@ -14,7 +14,7 @@
 // first storm ends or it has had pieces for 30 s. Package speed measures a host's link.
 //
 // A piece's key is the start of its name, by which it is also placed. In a site that holds nothing yet, a host routes by stripes instead.
-// A stripe is 32 pieces of a plan's order, or else 512 KiB of the image, so what a guest reads together takes one exchange at each hop.
+// A stripe is 32 pieces of a plan's order, which so take one exchange at each hop. A piece that no plan lists has none.
 //
 // # Whom a fetch asks
 //

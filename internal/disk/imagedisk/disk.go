@@ -197,7 +197,7 @@ func (r read) fetchAll(ctx context.Context, missing []index.Entry) error {
 	if orderer, ok := r.pieces.(piece.Orderer); ok {
 		refs := make([]piece.Ref, min(len(missing), maxFetches))
 		for i := range refs {
-			refs[i] = missing[i].Striped()
+			refs[i] = missing[i].Ref
 		}
 		defer orderer.Order(refs, r.need)()
 	}
@@ -229,7 +229,7 @@ func (r read) fetch(ctx context.Context, e index.Entry) error {
 	if cached {
 		return r.fill(e, loan)
 	}
-	stored, err := r.pieces.Get(ctx, e.Striped(), r.need)
+	stored, err := r.pieces.Get(ctx, e.Ref, r.need)
 	if err != nil {
 		return fmt.Errorf("fetch the piece at %d: %w", e.Offset, err)
 	}

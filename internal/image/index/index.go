@@ -27,16 +27,6 @@ type Entry struct {
 // End is the offset just past the entry.
 func (e Entry) End() int64 { return e.Offset + int64(e.Length) }
 
-// stripeBytes is how much of an image shares a stripe. journal/stripes.md has the trials.
-const stripeBytes = 512 << 10
-
-// Striped returns the entry's piece, with the stripe of the place where it starts. Such stripes are odd.
-func (e Entry) Striped() piece.Ref {
-	ref := e.Ref
-	ref.Stripe = uint32(e.Offset/stripeBytes)<<1 | 1
-	return ref
-}
-
 // Index reads one image's tree, fetching pages when they are needed. It is safe for concurrent use.
 type Index struct {
 	source piece.Source

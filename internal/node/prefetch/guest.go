@@ -185,7 +185,7 @@ func (g *Guest) piecesOf(batch []piece.Ref, x extent) []piece.Ref {
 	g.entries, _ = g.image.Index.TryLookup(g.entries[:0], x.start, x.end-x.start)
 	for _, e := range g.entries {
 		if e.Offset >= x.start {
-			batch = append(batch, g.image.Striped(e.Striped()))
+			batch = append(batch, g.image.Striped(e.Ref))
 		}
 	}
 	return batch

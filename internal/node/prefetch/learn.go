@@ -140,7 +140,7 @@ func (m *Image) piecesAt(ctx context.Context, offsets []int64) ([]piece.Ref, err
 		if len(entries) == 0 {
 			return nil, errBadNews
 		}
-		refs[i] = m.Striped(entries[0].Striped())
+		refs[i] = m.Striped(entries[0].Ref)
 	}
 	return refs, nil
 }

@@ -16,7 +16,7 @@ const (
 	steerWindow = 96 // the largest: about 2.4 MB stored, or 30 ms of a guest's reading
 )
 
-// stripePieces of a plan's order share a stripe. Such stripes are even, unlike those of index.Entry.
+// stripePieces of a plan's order share a stripe.
 const stripePieces = 32
 
 // steeredFor is how long a piece that was prefetched for one guest counts as prefetched for all of the host's. It is soon forgotten,
