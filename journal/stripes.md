@@ -69,6 +69,22 @@ Rounds and records were not timed apart. Stripes of 32 lie between the two sizes
 
 ## What lost
 
+**Stripes for pieces that no plan lists** (512 KiB of the image each; 368e02df, taken out by c9fd5919). A tester saw X28's script, in which the origins' links are full, come close to its 2 s and once fail.
+Builds of single commits, and then switches in one build, ran side by side on four cores each. These are each run's worst read, in seconds:
+
+| Build | Worst read |
+|---|---|
+| Before this work (79c65212) | 1.60, 1.69, 1.78 |
+| With all of it | 1.88, 1.88, 1.86 |
+| Without the relays' reports | 1.73, 1.75, 1.83, 1.72 |
+| With the origin chosen by name | 1.81, 1.84, 1.63, 1.66 |
+| Without asking for a read's pieces at once | 1.92, 2.07, 1.82, 1.75 |
+| Without stripes | 1.72, 1.64, 1.55, 1.59 |
+| Without unplanned stripes, as kept | 1.56 to 1.75 in 16 runs |
+
+A stripe probably loads the relays and origins less evenly, and on a full link the unlucky one's reads wait longer. The deadline counts for more than the processor time that these stripes saved in `blind`,
+which was not measured again. So an unplanned read again takes one exchange for each route that its pieces have.
+
 **Records** were taken out again after [their second reading](testing/links.md). Alone they saved about 0.13 CPU-s a GB, or 1% of a host's time in `private`, and they had
 already needed one fix. That does not pay for framing a cipher by hand. The figures below and above still include them.
 

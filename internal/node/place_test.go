@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -391,11 +392,13 @@ func TestAHostFetchesChangesDuringAPublishAndIsUnharmedIfThatIsAbandoned(t *test
 	})
 }
 
+var pagesOvertake = flag.Bool("pages-overtake", false, "let a first upload's pages overtake its pieces, which shows N3340")
+
 // pagesLast is an upload whose index pages cannot overtake the pieces that have left before them. A real one's can (N3340).
 type pagesLast struct{ *upload.Upload }
 
 func (u pagesLast) Add(name piece.Name, stored []byte, content store.Content) error {
-	if index.IsPage(stored) {
+	if index.IsPage(stored) && !*pagesOvertake {
 		time.Sleep(time.Millisecond) // on the virtual clock, the origin has stored them by then
 	}
 	return u.Upload.Add(name, stored, content)

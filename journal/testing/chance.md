@@ -15,7 +15,7 @@ and the origin shows a page to hosts before it has stored the pieces that came e
 
 The test now holds its pages back until the origin has the pieces (b19be5a1), with the same limit, and passed 111 of 111 runs. Without its `pagesLast` it shows the bug.
 The product was left alone, since both places are on the upload's hot path and there was no time to measure a change. A fix would have the origin show a page only once it can serve its pieces, unless the upload is early.
-A script with eight real hosts never saw over 1.1 copies in 80 uploads of 2 MiB, so none was kept. The known issues list only bugs that a script shows, so they lack this one.
+A script with eight real hosts never saw over 1.1 copies in 80 uploads of 2 MiB, so none was kept. The script `warming/first-upload-leaves-origins-once` was added later, and repeats that test without its delay.
 
 **A follower can miss an overwrite.** A write moves a file's time before its bytes, so a look in between may read the old bytes and see no later change.
 That only costs a real build some time, but `TestAFollowedBuildIsSentMeanwhileAndBindsOnlyItsResult` would wait in vain. This came from reading, and did not happen in 122 runs.

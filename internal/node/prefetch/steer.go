@@ -39,7 +39,7 @@ func newGuide(plan *profile.Plan) *guide {
 	g := &guide{order: make([]piece.Ref, n), isHot: make([]bool, n), places: make(map[uint64]int32, n), hot: make([]piece.Ref, len(plan.Hot))}
 	g.made, g.steered = time.Now(), make([]atomic.Int64, n)
 	for place, planned := range plan.Pieces {
-		planned.Ref.Stripe = uint32(1+place/stripePieces) << 1
+		planned.Ref.Stripe = uint32(1 + place/stripePieces)
 		g.order[place], g.places[planned.Ref.Name.Key()] = planned.Ref, int32(place)
 	}
 	for i, place := range plan.Hot {

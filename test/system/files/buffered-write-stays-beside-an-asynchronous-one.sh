@@ -4,6 +4,7 @@
 # CONTROL=1 makes no direct write.
 # Open bug.
 # Shows only sometimes.
+# Runs alone.
 . "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
 . "$LIB/file.bash"
