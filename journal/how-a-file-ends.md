@@ -13,6 +13,10 @@ The window is short, and the test had passed in every run before. With the node 
 (`TestCommitTakesADiskWhoseKilledServerLeftAWriteBehind`). The node now notes a peer's session when it connects. A client writes only after the
 handshake's reply, so it was alive then.
 
+That test then failed once under Linux 6.12, with another message, and so found N3201. The node began to watch for a connection's end only after its side of the handshake. Paused just
+before that, it did not see that the killed server had gone, and let the successor in ahead of the last write, which it then refused. With a delay of 150 ms planted at that place, the test
+failed 6 times in 6. The node now watches from the moment that it admits a connection, and the test passed 6 times in 6 with the same delay.
+
 ## N2927: a forced unmount looked like a close
 
 The kernel tells a server of a file's last close only after `close` has returned, and an unmount discards that news if it comes first. So a

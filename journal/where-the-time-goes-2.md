@@ -94,3 +94,17 @@ Two origins and a publisher, each of 8 cores, in this order, under `perf`. The b
 | Their daemons' CPU-s | 77, 75, 83 | 75, 75, 81 | 0.97 | 0.5 |
 
 The origins send more during the boots, probably since less has been placed by the earlier start.
+
+Further storms, with 56f65955. **`blind` and the far hosts of `sites` are over a twentieth slower than before, and the cause has not been sought.** The new rule for keeping processors awake is one suspect.
+
+| | 7247799c | Now | Ratio of medians | Target |
+|---|---|---|---|---|
+| `blind`: the slowest boot | 15.31, 15.34, 14.88 | 15.62, 16.53, 16.69 | **1.08** | 0.8 |
+| Its daemons' CPU-s | 335, 327, 322 | 335, 358, 366 | 1.09 | 0.7 |
+| `sites`: the slowest near host | 10.13, 9.59, 9.39 | 10.24, 9.98, 9.92 | 1.04 | |
+| The slowest far host | 13.44, 12.46, 12.51 | 14.16, 14.37, 14.39 | **1.15** | |
+| `steady`: the 99th percentile on warm hosts | 7.00, 6.34, 6.46 | 6.70, 6.81, 6.72 | 1.04 | 0.75 |
+| On empty hosts | 7.35, 6.66, 6.69 | 7.35, 7.21, 7.24 | **1.08** | 0.75 |
+| The machine's CPU-s, as its host measures them | 3,001, 2,714, 2,704 | 1,298, 1,332, 1,296 | 0.48 | 0.4 |
+
+The first run of `steady` under 7247799c also trained the boots.

@@ -20,7 +20,7 @@ type Pass struct {
 	disk     uint64                 // its bit in the marker; guarded by set.mu
 	claimed  bool                   // it has asked to write; guarded by set.mu
 	dropped  bool                   // the node has ended it; guarded by set.mu
-	presence func() device.Presence // nil during the handshake; guarded by set.mu
+	presence func() device.Presence // nil until Follow; guarded by set.mu
 }
 
 // remark needs set.mu.

@@ -242,6 +242,8 @@ func (t *Table) admit(ctx context.Context, v *vm, c *continuity, slot int, peer 
 		if pass == nil {
 			return nil, net.ErrClosed
 		}
+		// A client can send a write and die before the node has finished its side of the handshake. Its successor must wait for that write.
+		pass.Follow(func() device.Presence { return device.PresenceOf(peer) })
 		if !t.leaveToFile(pass, t.socket(v.record, slot), mounts.PeerOf(caller.Process)) {
 			pass.Leave(false)
 			return nil, net.ErrClosed
