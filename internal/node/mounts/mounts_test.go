@@ -2,10 +2,10 @@ package mounts
 
 import (
 	"os"
+	"os/exec"
 	"slices"
+	"syscall"
 	"testing"
-
-	"golang.org/x/sys/unix"
 
 	"swarmboot/internal/platform/process"
 	"swarmboot/internal/platform/vfs"
@@ -23,10 +23,19 @@ func needSys(t *testing.T) {
 	}
 }
 
+// startSession starts a process that leads a session. The test's own session may be led from outside its PID namespace, and then has no ID.
+func startSession(t *testing.T) process.ID {
+	leader := exec.CommandContext(t.Context(), "sleep", "infinity")
+	leader.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	must.Pass(t, leader.Start())
+	t.Cleanup(func() { _ = leader.Wait() }) // the test's end has killed it
+	return process.Of(leader.Process.Pid)
+}
+
 func TestAMountLastsUntilItsFileSystemHasGone(t *testing.T) {
 	needSys(t)
 	serving, earlier := dead, dead
-	serving.PID, earlier.Boot = unix.Getpgrp(), "another boot"
+	serving.PID, earlier.Boot = os.Getpid(), "another boot"
 	for name, c := range map[string]struct {
 		Mount
 		want bool
@@ -46,9 +55,8 @@ func TestAMountLastsUntilItsFileSystemHasGone(t *testing.T) {
 
 func TestTheNodesNextRunFindsTheMountsThatLast(t *testing.T) {
 	needSys(t)
-	folder, session := t.TempDir(), dead
-	session.PID = must.Get(unix.Getsid(0))
-	first, second := New("a", "disk", living, session), New("b", "disk.data", living, dead)
+	folder, holder := t.TempDir(), startSession(t)
+	first, second := New("a", "disk", living, holder), New("b", "disk.data", living, dead)
 	for _, m := range []Mount{New("a", "earlier", living, dead), first, second, {Socket: "c", Device: gone, Superblock: 1, Holder: dead}} {
 		must.Pass(t, Save(vfs.OS, folder, m))
 	}
@@ -57,7 +65,8 @@ func TestTheNodesNextRunFindsTheMountsThatLast(t *testing.T) {
 	if got := next.Of("a", "b", "c", "d"); !slices.Equal(got, []Mount{first, second}) {
 		t.Errorf("it found %+v", got)
 	}
-	if self := PeerOf(process.Of(os.Getpid())); !first.IsServedBy(self) || second.IsServedBy(self) {
+	server, stranger := PeerOf(holder), PeerOf(process.Of(os.Getpid()))
+	if !first.IsServedBy(server) || second.IsServedBy(server) || first.IsServedBy(stranger) {
 		t.Error("a file's servers should be the processes of its holder's session")
 	}
 }
