@@ -43,7 +43,7 @@ func parserFor(line *commandLine, args []string) *kong.Kong {
 }
 
 func parserOf(line *commandLine, commands kong.Option) *kong.Kong {
-	return kong.Must(&line.globalFlags, commands, kong.Name("swarmboot"), kong.DefaultEnvars("SWARMBOOT"), config.Decimal, config.Strict,
+	return kong.Must(&line.globalFlags, commands, kong.Name("swarmboot"), kong.DefaultEnvars("SWARMBOOT"), config.Decimal, config.Durations, config.Strict,
 		kong.Description("Boots many virtual machines at once from one disk image."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}), kong.Vars{"default_config": defaultConfig, "version": versionLine()})
 }

@@ -36,7 +36,8 @@ type runCommand struct {
 	diskFlags
 	// KeepOnFailure leaves a failed job's disk to be examined. It is off because kept disks take space. Turn it on where someone
 	// will look at failures. See journal/disks-that-end.md.
-	KeepOnFailure bool `help:"Keep the disk unless the command exits with 0 of its own accord."`
+	KeepOnFailure bool          `help:"Keep the disk unless the command exits with 0 of its own accord."`
+	Timeout       time.Duration `env:"SWARMBOOT_RUN_TIMEOUT" config:"table" placeholder:"DURATION" help:"End the job and exit 124 once its command has run for this long, such as 30m; 0 is never."`
 	jobCommitFlags
 	standaloneFlags
 	Command jobCommand `arg:"" help:"What to run, after --. An argument may begin with {drive}, {uri}, {file} or {blockdev}, and {uri}, {file} or {vhost-user} may be an option's value, as in file={uri}. {drive:NAME} and so on stand for a further disk."`
@@ -46,6 +47,7 @@ type runCommand struct {
 type runResult struct {
 	VM        string            `json:"vm"`
 	ExitCode  int               `json:"exit_code"`
+	TimedOut  bool              `json:"timed_out,omitempty"`
 	Leftovers []job.Leftover    `json:"leftovers,omitempty"`
 	Trouble   []nodeapi.Trouble `json:"trouble"` // of the whole job, whereas a disk's figures start again with its node
 	Disk      *nodeapi.Disk     `json:"disk"`
@@ -100,7 +102,8 @@ func (c *runCommand) job(e *env, disk nodeapi.Disk, file diskfile.Path, commits 
 	form := forms(disk, file)
 	j := &job.Job{
 		Node: c.node(), Log: e.log, Disk: disk, Command: c.Command.parsed(), Resumed: c.Resume, KeepOnFailure: c.KeepOnFailure, Commits: commits.forJob(e),
-		Form: func(format, disk string) string { return form[qualified(format, disk)] },
+		Timeout: c.Timeout,
+		Form:    func(format, disk string) string { return form[qualified(format, disk)] },
 	}
 	if file != "" {
 		files := c.mounts(file, disk)
@@ -129,6 +132,9 @@ func (c *runCommand) runJob(e *env, j *job.Job) error {
 		fmt.Println() // the command's last line may be unfinished
 	}
 	ended := j.End(e.ctx, verdict)
+	if verdict.TimedOut {
+		e.stderr.fail(j.TimeoutError(ended))
+	}
 	if ended.CommitErr != nil {
 		e.stderr.fail(ended.CommitErr)
 		code = cmp.Or(code, exitCode(ended.CommitErr))
@@ -137,7 +143,7 @@ func (c *runCommand) runJob(e *env, j *job.Job) error {
 	if ended.Committed != "" {
 		show = e.printChange
 	}
-	err = show(runResult{j.Disk.VM, code, verdict.Leftovers, ended.Trouble, ended.Disk, ended.Kept, ended.Committed}, func(io.Writer) {})
+	err = show(runResult{j.Disk.VM, code, verdict.TimedOut, verdict.Leftovers, ended.Trouble, ended.Disk, ended.Kept, ended.Committed}, func(io.Writer) {})
 	if code != 0 {
 		return exitStatus(code)
 	}

@@ -2,9 +2,9 @@
 //
 // # When a job of run has failed
 //
-// A job has failed if its command exits with another code than 0, or if run is killed or gets a signal that cancels it, as package
-// supervisor describes. A command that exits with 0 is judged by who has the disk open, through a socket or as a file. The job
-// has failed if any of these holds 2 s later, and run then says which, and exits 1:
+// A job has failed if its command exits with another code than 0 or runs out of time, or if run is killed or gets a signal that cancels
+// it, as package supervisor describes. A command that exits with 0 is judged by who has the disk open, through a socket or as a file.
+// The job has failed if any of these holds 2 s later, and run then says which, and exits 1:
 //
 //   - A process has the disk open and may write to it, or has its file open. It does not matter who started that process, or when.
 //   - The command has left a process, and the disk is open or has just been used. That process may be the user.

@@ -24,6 +24,7 @@ type Job struct {
 	Files         Files // nil unless the job has its disks as files
 	Resumed       bool  // the disk is older than the job
 	KeepOnFailure bool
+	Timeout       time.Duration // for the command; 0 is none
 	Commits       map[nodeapi.Outcome]Commit
 
 	trouble *troubleLog
@@ -70,6 +71,8 @@ func (j *Job) Run(ctx context.Context) (verdict Verdict, err error) {
 				go j.reportStart(running)
 			}
 		},
+		Timeout:  j.Timeout,
+		TimedOut: func() { verdict.TimedOut = true },
 		Succeeded: func(_ int, descendants func() []process.ID) {
 			stopWatching()
 			if ctx.Err() == nil { // a job that was told to stop has failed already
@@ -78,7 +81,7 @@ func (j *Job) Run(ctx context.Context) (verdict Verdict, err error) {
 		},
 	})
 	if code != 0 && !errors.Is(verdict.Overruled, errNoVerdict) { // a signal may have ended the wait for the node
-		return Verdict{Code: code}, err
+		return Verdict{Code: code, TimedOut: verdict.TimedOut}, err
 	}
 	return verdict, err
 }

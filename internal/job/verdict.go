@@ -23,7 +23,8 @@ const (
 
 // Verdict says whether a job has passed.
 type Verdict struct {
-	Code int // the command's, as a shell gives it
+	Code     int  // the command's, as a shell gives it
+	TimedOut bool // the command was ended for its Timeout, and Code is 124
 	// Overruled says why the job has not passed although Code is 0.
 	Overruled error
 	Leftovers []Leftover // the processes that Overruled names

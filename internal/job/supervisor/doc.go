@@ -18,6 +18,11 @@
 // If HUP is ignored, as under nohup, the command gets its own process group, so that a HUP to Run's group cannot end its guest.
 // That group gets the terminal if it asks on it, and a signal from the terminal then cancels the job.
 //
+// # Timeouts
+//
+// The keeper times the command, since it alone knows whether that has ended. A command that runs out of time gets TERM, and if it
+// still runs 5 s later, the whole job gets KILL.
+//
 // # Leftovers
 //
 // Everything that the command started ends with the job. Leftovers get TERM, and KILL 5 s later, or at once if Run's process is killed.

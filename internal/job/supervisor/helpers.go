@@ -49,6 +49,7 @@ type startOrder struct {
 	Path      string
 	Args, Env []string
 	Group     int // of the shelter, or 0
+	Timeout   time.Duration
 }
 
 type keeperOrder struct {
@@ -63,6 +64,8 @@ type report struct {
 	Passing bool // the host is short of a resource, so a retry may succeed
 	Command int  // its PID, once it has started
 	Code    int
+	// TimedOut means that the keeper ended the command, whatever that then exited with.
+	TimedOut bool
 	// Adopter is the keeper's PID if the command has left processes behind. They run on until Run orders their end.
 	Adopter int
 	Signals signalSet // that the keeper has just had, and Run has not asked about

@@ -39,6 +39,8 @@ type keeper struct {
 	got        lateSignals      // since the command started
 	held       syscall.Signal   // a cancel that the command seems to have had with its group, and is not known to have had
 	heldUntil  <-chan time.Time // when the command gets it, if it still runs; nil if there is none
+	overdue    <-chan time.Time // when the command has run out of time, and again when it has run out of grace; nil without a timeout
+	timedOut   bool
 }
 
 // supervise must run on the main thread, whose end makes the kernel kill the command.
@@ -64,7 +66,7 @@ func supervise(line, gate *os.File) {
 	}()
 	present := k.serve(nil, func() bool { return k.reap() && k.command != 0 })
 	// On Ctrl-C, QEMU can exit with 0 before Run's own handler has run.
-	end := report{Code: k.code, Signals: k.claim(setOf(stopping...))}
+	end := report{Code: k.code, TimedOut: k.timedOut, Signals: k.claim(setOf(stopping...))}
 	if k.reap() {
 		end.Adopter = os.Getpid()
 	}
@@ -98,6 +100,9 @@ func (k *keeper) start(orders *gob.Decoder, gate *os.File) (err error) {
 	if signal.Ignored(syscall.SIGHUP) {
 		k.shelter = cmp.Or(order.Group, k.command)
 	}
+	if order.Timeout > 0 {
+		k.overdue = time.After(order.Timeout)
+	}
 	collect(k.signals) // these may have come before the command existed, so Run's orders must pass them on
 	return err
 }
@@ -109,6 +114,8 @@ func (k *keeper) serve(deadline <-chan time.Time, busy func() bool) bool {
 		case <-k.childEnded:
 		case <-k.heldUntil:
 			k.pass(k.held, false)
+		case <-k.overdue:
+			k.endOverdue()
 		case <-deadline:
 			return true
 		case s := <-k.signals:
@@ -128,6 +135,19 @@ func (k *keeper) serve(deadline <-chan time.Time, busy func() bool) bool {
 		}
 	}
 	return true
+}
+
+// endOverdue tells the command to stop, and kills the whole job at the second call. A command that has just ended was in time.
+func (k *keeper) endOverdue() {
+	switch k.reap(); {
+	case k.command == 0:
+	case k.timedOut:
+		killDescendants(0, k.reap)
+	default:
+		k.timedOut, k.overdue = true, time.After(graceTime)
+		k.pass(syscall.SIGTERM, false)
+		_ = unix.Kill(k.command, syscall.SIGCONT) // the kill follows
+	}
 }
 
 // claim returns those of the signals that the keeper has just had, and forgets them.

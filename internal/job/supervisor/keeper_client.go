@@ -58,7 +58,7 @@ func startKeeper(cmd *exec.Cmd, group int, hooks Hooks) (*keeperClient, error) {
 		return nil, retry.Later(errors.Join(err, line.Close()))
 	}
 	c := &keeperClient{orders: gob.NewEncoder(line), ended: make(chan ending, 1)}
-	_ = c.orders.Encode(startOrder{cmd.Path, cmd.Args, cmd.Environ(), group}) // if the keeper has died, await finds out
+	_ = c.orders.Encode(startOrder{cmd.Path, cmd.Args, cmd.Environ(), group, hooks.Timeout}) // if the keeper has died, await finds out
 	go func() { c.ended <- c.await(guard, line, hooks) }()
 	return c, nil
 }
@@ -74,7 +74,10 @@ func (c *keeperClient) await(guard *exec.Cmd, line *os.File, hooks Hooks) ending
 		hooks.Started()
 	}
 	endErr := reports.Decode(&end)
-	if endErr == nil && failIfStopped(end.Code, end.Signals) == 0 {
+	if end.TimedOut {
+		end.Code = timedOutCode
+		hooks.TimedOut()
+	} else if endErr == nil && failIfStopped(end.Code, end.Signals) == 0 {
 		hooks.Succeeded(start.Command, end.leftovers)
 	}
 	c.send(keeperOrder{EndLeftovers: true})

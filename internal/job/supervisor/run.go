@@ -14,9 +14,15 @@ import (
 // Signals of one kind that come within this time are one signal.
 const signalSpread = 50 * time.Millisecond
 
-// Hooks tell Run's caller how far the job has got. Both are needed.
+// timedOutCode is the one that timeout(1) gives.
+const timedOutCode = 124
+
+// Hooks tell Run's caller how far the job has got. Started and Succeeded are needed.
 type Hooks struct {
 	Started func()
+	// TimedOut is called once a command that ran for longer than a Timeout above 0 has been ended. Run then returns 124.
+	Timeout  time.Duration
+	TimedOut func()
 	// Succeeded is called if the command exits with 0. What it has left behind runs on until the call returns, and leftovers lists that.
 	// pid was the command's, and still names any session that it began.
 	Succeeded func(pid int, leftovers func() []process.ID)

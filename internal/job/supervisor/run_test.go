@@ -37,7 +37,7 @@ func TestMain(m *testing.M) {
 		cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
 		idlerProgram = cmp.Or(os.Getenv("CAT"), idlerProgram)
 		catch() // as swarmboot does, for all its life
-		code, err := Run(context.Background(), cmd, Hooks{func() { _ = os.WriteFile("/dev/tty", []byte("started"), 0) }, func(int, func() []process.ID) {}})
+		code, err := Run(context.Background(), cmd, Hooks{Started: func() { _ = os.WriteFile("/dev/tty", []byte("started"), 0) }, Succeeded: func(int, func() []process.ID) {}})
 		if err != nil {
 			code = notStarted
 		}
