@@ -139,7 +139,8 @@ func (k *keeper) serve(deadline <-chan time.Time, busy func() bool) bool {
 
 // endOverdue tells the command to stop, and kills the whole job at the second call. A command that has just ended was in time.
 func (k *keeper) endOverdue() {
-	switch k.reap(); {
+	k.reap()
+	switch {
 	case k.command == 0:
 	case k.timedOut:
 		killDescendants(0, k.reap)
