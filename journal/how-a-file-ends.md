@@ -58,3 +58,23 @@ The second design needs no clock and keeps no data. No kernel fills a page while
 A direct write also waits for the write-backs that began before it. A guest that uses only `O_DIRECT` pays for one entry in a map for each write.
 The sectors are known only to one server, so a write-back that spans a kill of the server can still undo a write that raced with it, as on ext4. That was not seen.
 [A later test](testing/flushes.md) extended the rule to zeroing, and found that a buffered write must not count as a fill of its whole page.
+
+## N3262: a buffered write lost its page
+
+The kernel copies a buffered write into its cached page, unlocks the page, and only then sends the write. An asynchronous direct write ends outside the file's lock, and its drop can come in between.
+A reader then fills a new page from a node that lacks the write. The server cannot see this order, since the read and its answer may both come before the write's request exists.
+
+| Option | Verdict |
+|---|---|
+| No asynchronous direct I/O | It removes the cause, but [queued AIO takes two to three times as long](one-writer-for-a-file.md) |
+| Hold back a read until no buffered write is on its way | Not built. Only the file's lock can say so, and the writer that has it may be waiting for that read |
+| Compare the page with the write, by `FUSE_NOTIFY_RETRIEVE` | Not built. A page that a reader is about to finish may look absent |
+| Drop the pages of every buffered write to a page that has had a direct one | Not built. Each write to part of an uncached page would wait for its own drop |
+| **Drop them only if they were read since the last write** | Chosen |
+
+Such a write is treated as a direct one: write-backs leave its bytes out, and its answer waits for the drop. If the page that was read has gone again, the writer holds a new one locked until its answer,
+and the drop waits for the writer. So the answer also goes out once the dropper has slept for 200 ms with no read of those pages unfinished. That case has missed nothing.
+
+The script failed in 5 runs of 5 before, after 9 to 39 s, or about once in 60,000 steps. Afterwards it made 1.4 million steps without a failure, which also confirms the guessed cause.
+It makes 390 steps a second in each process, where it made 850, mostly through those waits. The random mix of `test/files` took 10.0 s against 9.5.
+A program that uses only one kind of write is not affected.

@@ -21,6 +21,7 @@ type file struct {
 	attributes *attributes
 	pin        *pin
 	direct     directWrites
+	refills    refills
 	point      *os.File
 	refused    func(cause error) // hears of a refused write before its caller does
 	seek       func(from int64, hole bool) (int64, error)
@@ -183,7 +184,7 @@ func (f *file) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, 
 	if isDurable(in) {
 		write = (*nbd.Client).WriteDurablyAt
 	}
-	if writesDirectly(in) && !f.direct.begin(in.Unique, span{in.Offset, uint64(len(p))}) {
+	if f.mayMissCache(in) && !f.direct.begin(in.Unique, span{in.Offset, uint64(len(p))}) {
 		f.direct.awaitWriteBacks()
 	}
 	return uint32(len(p)), f.node.do(in.Unique, func(c *nbd.Client) error {
@@ -192,6 +193,11 @@ func (f *file) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, 
 		}
 		return write(c, p, int64(in.Offset))
 	})
+}
+
+// mayMissCache reports whether a write may leave a cached page with its old bytes.
+func (f *file) mayMissCache(in *fuse.WriteIn) bool {
+	return writesDirectly(in) || !writesBack(in) && f.refills.isExposed(span{in.Offset, uint64(in.Size)})
 }
 
 // isDurable reports whether a write needs FUA. The kernel sends no fsync after an asynchronous direct write.

@@ -40,7 +40,7 @@ func TestAFileHasOneWriterAlsoUnderItsNextServer(t *testing.T) {
 func TestNoRequestOvertakesAKilledProcesssWrite(t *testing.T) {
 	c := newConnection(t.Context(), File{}, nil)
 	c.set(new(nbd.Client))
-	c.waiting.begin(&fuse.InHeader{Unique: 1, Opcode: opWrite}, span{length: sector})
+	c.waiting.begin(&fuse.InHeader{Unique: 1, Opcode: opWrite}, span{length: sector}, span{})
 	killed := func(uint32) bool { return true }
 	young, old := c.waiting.sweep(killed), c.waiting.sweep(killed)
 	if _, held := c.waiting.state(2); len(young) != 0 || len(old) != 1 || !held {

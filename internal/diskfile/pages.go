@@ -12,11 +12,14 @@ import (
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"swarmboot/internal/platform/process"
 )
 
-// pages are what the kernel has cached of a file. The kernel keeps them true to the disk, except in four cases, in which they are dropped:
+// pages are what the kernel has cached of a file. The kernel keeps them true to the disk, except in five cases, in which they are dropped:
 //
 //   - A page is read while an asynchronous direct write to it is under way. Linux 6.1 and 6.12 drop pages only before such a write.
+//   - A page is read while a buffered write to it is under way, after a direct one has dropped it; see [refills].
 //   - A range is zeroed. The kernel clears its pages only afterwards, and [directWrites] must see them filled again.
 //   - A change has failed, or its program was killed. The page may then have bytes that the disk lacks, or lack some that the disk has.
 //   - The disk may have been restored from a copy while the file was closed.
@@ -25,8 +28,8 @@ type pages struct {
 	// exist is set before the node gets any request that fills a page. A guest that uses only O_DIRECT never sets it, and needs no drop.
 	exist atomic.Bool
 
-	mu      sync.Mutex
-	dropper *dropper // nil until it is needed
+	mu      sync.Mutex              // is held throughout a drop
+	dropper atomic.Pointer[dropper] // nil until it is needed
 }
 
 // The kernel names a lock's owner only in the requests that pass its cache by.
@@ -65,14 +68,46 @@ func (p *pages) drop(s span) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for ; ; time.Sleep(watchEvery) {
-		if p.dropper == nil {
-			p.dropper, _ = startDropper(p.device) // the next round tries again
+		d := p.dropper.Load()
+		if d == nil {
+			d, _ = startDropper(p.device) // the next round tries again
+			p.dropper.Store(d)
 		}
-		if p.dropper != nil && p.dropper.pass(newDropNotice(s)) == nil {
+		if d != nil && d.pass(newDropNotice(s)) == nil {
 			return
 		}
-		p.dropper = nil
+		p.dropper.Store(nil)
 	}
+}
+
+// dropperWaits reports whether the dropper sleeps, as on a locked page, and does not merely lack a processor.
+func (p *pages) dropperWaits() bool {
+	d := p.dropper.Load()
+	if d == nil {
+		return false
+	}
+	stat, _ := process.Stat(d.process.Process.Pid) // one that is out of sight must not hold a writer for ever
+	return stat.State != "R"
+}
+
+// dropMissed drops the pages that may have missed a buffered write, and then has that answered. It never waits.
+// If the writer had no copy of a page, it holds that locked until the answer, and the page has missed nothing. The drop then waits for the writer.
+func (p *pages) dropMissed(s span, reply func(), cannotWait func() bool) {
+	dropped := make(chan struct{})
+	go func() { p.drop(s); close(dropped) }()
+	go func() {
+		defer reply()
+		for {
+			select {
+			case <-dropped:
+				return
+			case <-time.After(failurePatience):
+			}
+			if cannotWait() {
+				return
+			}
+		}
+	}()
 }
 
 // failurePatience is how long a failed change's answer waits for its drop.

@@ -40,8 +40,7 @@ type relay struct {
 	handles    *handles
 	attributes *attributes
 	pages      *pages
-	direct     *directWrites
-	pin        *pin
+	root       *file
 	protocol   *fuse.ProtocolServer
 
 	mu       sync.Mutex
@@ -69,7 +68,7 @@ func newRelay(ctx context.Context, m mounted, node Node, giveUp func()) (*relay,
 		seek:    func(from int64, hole bool) (int64, error) { return node.Seek(ctx, m.Socket, from, hole) },
 	}
 	root.countOpens(open)
-	r.direct, r.pin = &root.direct, root.pin
+	r.root = root
 	r.protocol = fuse.NewProtocolServer(root, &fuse.MountOptions{
 		MaxWrite: maxWrite, MaxBackground: 64, DisableXAttrs: true, ExplicitDataCacheControl: true,
 		ExtraCapabilities: fuse.CAP_ASYNC_DIO,
@@ -105,7 +104,7 @@ func (r *relay) releaseKilled(ctx context.Context) {
 
 // run returns when the file has been unmounted and its last user has closed it, or when it has been forced from its users.
 func (r *relay) run() {
-	defer r.pin.end()
+	defer r.root.pin.end()
 	input := residentBuffer()
 	for {
 		fromKernel, fromNode := r.await()
@@ -186,11 +185,15 @@ func (r *relay) pass(request []byte) bool {
 	}
 	// Stores to a mapping have already succeeded, so their write-back outlasts the thread that began it, which may be exiting.
 	if header.Opcode != opWrite || !writesBack(write) {
-		r.node.waiting.begin(header, changedBy(header))
+		r.node.waiting.begin(header, changedBy(header), readBy(header))
 	}
-	if header.Opcode == opRead && !readsDirectly(read) {
-		r.noteFill(span{read.Offset, uint64(read.Size)})
-	} else if header.Opcode == opWrite && !writesDirectly(write) && !writesBack(write) {
+	switch {
+	case header.Opcode == opRead && !readsDirectly(read):
+		r.noteFill(readBy(header))
+		r.root.refills.noteRead(readBy(header))
+	case header.Opcode == opWrite && writesDirectly(write):
+		r.root.refills.noteDirectWrite(changedBy(header))
+	case header.Opcode == opWrite && !writesBack(write):
 		r.noteFill(changedBy(header))
 	}
 	_, held := r.node.waiting.state(header.Unique)
@@ -200,7 +203,7 @@ func (r *relay) pass(request []byte) bool {
 	case header.Opcode == opRead && fits(read.Offset, read.Size, readsDirectly(read)):
 		r.pipeline.QueueRead(header.Unique, read.Offset, read.Size)
 	case header.Opcode == opWrite && fits(write.Offset, write.Size, writesDirectly(write)) && r.handles.wrote(write.Fh) && !writesBack(write):
-		if writesDirectly(write) && !r.direct.begin(header.Unique, changedBy(header)) {
+		if r.root.mayMissCache(write) && !r.root.direct.begin(header.Unique, changedBy(header)) {
 			return false
 		}
 		r.pipeline.QueueWrite(header.Unique, write.Offset, request[unsafe.Sizeof(*write):][:write.Size], isDurable(write))
@@ -215,7 +218,7 @@ func (r *relay) pass(request []byte) bool {
 
 func (r *relay) noteFill(s span) {
 	r.pages.exist.Store(true)
-	r.direct.noteFill(s)
+	r.root.direct.noteFill(s)
 }
 
 // answer gives the kernel the node's reply. It needs r.mu.
@@ -250,6 +253,14 @@ func changedBy(in *fuse.InHeader) span {
 	return span{}
 }
 
+// readBy returns the range that a request reads, which is empty for all but a read.
+func readBy(in *fuse.InHeader) span {
+	if read := (*fuse.ReadIn)(unsafe.Pointer(in)); in.Opcode == opRead {
+		return span{read.Offset, uint64(read.Size)}
+	}
+	return span{}
+}
+
 // finishChange has a write or a zeroing answered, with the file's time and its cached pages up to date. It never waits, and keeps nothing of in.
 func (r *relay) finishChange(in *fuse.InHeader, status fuse.Status, reply func()) {
 	r.attributes.touch()
@@ -257,11 +268,15 @@ func (r *relay) finishChange(in *fuse.InHeader, status fuse.Status, reply func()
 	stray := r.node.waiting.end(in.Unique)
 	direct := in.Opcode == opWrite && writesDirectly(write) || in.Opcode == opFallocate && status.Ok()
 	pagesGo := direct && !stray && r.pages.exist.Load()
-	r.direct.end(in.Unique, pagesGo)
+	missed := in.Opcode == opWrite && !direct && !writesBack(write) && r.root.refills.endWrite(changed)
+	r.root.direct.end(in.Unique, pagesGo || missed && !stray)
 	switch {
 	case stray: // releaseKilled answers it, and has dropped its pages already
 	case pagesGo:
 		go func() { r.pages.drop(changed); reply() }()
+	case status.Ok() && missed:
+		writer := in.Pid
+		r.pages.dropMissed(changed, reply, func() bool { return isKilled(writer) || r.pages.dropperWaits() && !r.node.waiting.reads(changed) })
 	case status.Ok():
 		reply()
 	case in.Opcode == opWrite && writesBack(write): // The drop would wait for the write-back's end.

@@ -21,6 +21,7 @@ type waiting struct {
 type waiter struct {
 	thread, operation uint32
 	changes           span // empty unless it changes the disk
+	reads             span // empty unless it is a read
 	old, abandoned    bool
 }
 
@@ -28,10 +29,22 @@ func (w waiter) isStray() bool { return w.abandoned && w.changes.length > 0 }
 
 func newWaiting() *waiting { return &waiting{requests: map[uint64]waiter{}} }
 
-func (w *waiting) begin(in *fuse.InHeader, changes span) {
+func (w *waiting) begin(in *fuse.InHeader, changes, reads span) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.requests[in.Unique] = waiter{thread: in.Pid, operation: in.Opcode, changes: changes}
+	w.requests[in.Unique] = waiter{thread: in.Pid, operation: in.Opcode, changes: changes, reads: reads}
+}
+
+// reads reports whether a read of some of a range is unfinished.
+func (w *waiting) reads(s span) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, request := range w.requests {
+		if request.reads.off < s.end() && s.off < request.reads.end() {
+			return true
+		}
+	}
+	return false
 }
 
 // end reports whether the request was an abandoned change, which the caller of sweep answers.

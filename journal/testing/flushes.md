@@ -12,7 +12,7 @@ through the cache, punched holes, started write-backs, and checked their own sec
 |---|---|---|---|
 | N3260 | A mapping's write-back undid a zeroing of another part of its page | 9 in 74,000 steps; 156 of the test's 500 zeroings | 0 in 195,000 steps |
 | N3261 | A buffered write counted as a fill of its whole page, so a write-back could undo a direct write | 1 in 55,000 | 0 in 174,000 |
-| N3262 | A buffered write is undone beside asynchronous direct writes and stores | About 1 in 60,000 | **Open** |
+| N3262 | A buffered write is undone beside asynchronous direct writes and stores | About 1 in 60,000 | [Fixed later](../how-a-file-ends.md#n3262-a-buffered-write-lost-its-page) |
 
 A zeroing now counts as a direct write, to the byte. So on a file that has cached pages, each zeroing also waits for the dropper. That cost was not measured.
 The cause of N3261 comes from reading the code, and a unit test holds the rule. One wrong answer is too few to prove it.

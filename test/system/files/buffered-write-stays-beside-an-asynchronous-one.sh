@@ -1,10 +1,7 @@
 #!/usr/bin/env bash
-# N3262: a buffered write can be undone while other sectors of its page get asynchronous direct writes and a mapping's stores.
-# Likely cause: the direct write's end drops the page, and a reader fills it again before the node has the buffered write.
+# N3262: a buffered write stays while other sectors of its page get asynchronous direct writes and a mapping's stores.
+# A direct write's end can drop the page, and a reader fill it again, before the node has the buffered write (internal/diskfile/refills.go).
 # CONTROL=1 makes no direct write.
-# Open bug.
-# Shows only sometimes.
-# Runs alone.
 . "${LIB:?}/preamble.bash"
 farm $A; origin A; pub rc1; node 1
 . "$LIB/file.bash"
