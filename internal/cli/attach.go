@@ -257,6 +257,7 @@ func (c *attachCommand) Run(e *env, line *kong.Context) error {
 		_, err = c.mounts(file, disk).Serve(e.ctx)
 	}
 	if err == nil {
+		disk = c.startParts(e, disk)
 		err = e.print(disk.WithForms(), func(w io.Writer) { printForms(w, disk, file, c.Format) })
 	} else if disk.WasKept == nil {
 		e.log.Warn("the disk stays attached, without its path", "vm", disk.VM)

@@ -21,3 +21,10 @@ type serveFilesCommand struct{ fileArguments }
 func (c *serveFilesCommand) Run(e *env) error {
 	return diskfile.RunServer(e.ctx, c.Data, c.VM, c.EndsWith, c.Files)
 }
+
+// holdShareCommand is the process that diskfile.Share starts.
+type holdShareCommand struct {
+	Share string `arg:"" help:"The share, as JSON."`
+}
+
+func (c *holdShareCommand) Run(e *env) error { return diskfile.RunShareHolder(e.ctx, c.Share) }

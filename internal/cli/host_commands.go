@@ -19,6 +19,7 @@ type hostCommands struct {
 
 	LibvirtHook libvirtHookCommand `cmd:"" name:"libvirt-hook" help:"As libvirt's hook, give a domain the disk that its metadata names."`
 	HoldFiles   holdFilesCommand   `cmd:"" name:"hold-files" hidden:"" help:"Mount a VM's disks as files, and keep their server running."`
+	HoldShare   holdShareCommand   `cmd:"" name:"hold-share" hidden:"" help:"Keep an image's shared files alive for a VM, for attach."`
 	ServeFiles  serveFilesCommand  `cmd:"" name:"serve-files" hidden:"" help:"Serve a VM's disks as files, for attach and run."`
 }
 

@@ -40,7 +40,7 @@ type runCommand struct {
 	Timeout       time.Duration `env:"SWARMBOOT_RUN_TIMEOUT" config:"table" placeholder:"DURATION" help:"End the job and exit 124 once its command has run for this long, such as 30m; 0 is never."`
 	jobCommitFlags
 	standaloneFlags
-	Command jobCommand `arg:"" help:"What to run, after --. An argument may begin with {drive}, {uri}, {file} or {blockdev}, and {uri}, {file} or {vhost-user} may be an option's value, as in file={uri}. {drive:NAME} and so on stand for a further disk."`
+	Command jobCommand `arg:"" help:"What to run, after --. An argument may begin with {drive}, {uri}, {file} or {blockdev}, and {uri}, {file} or {vhost-user} may be an option's value, as in file={uri}. {drive:NAME} and so on stand for a further disk, and {part:PART} for one of the image's parts, as a read-only file."`
 }
 
 // runResult is the last line of the output under --json.
@@ -90,7 +90,9 @@ func (c *runCommand) Run(e *env, line *kong.Context) error {
 	if file != "" {
 		defer removeFiles(context.WithoutCancel(e.ctx), e, &disk)
 	}
-	if err := c.checkDiskNames(disk.Names()); err != nil {
+	disk, releaseParts, err := c.holdParts(e, disk)
+	defer releaseParts()
+	if err := cmp.Or(err, c.checkDiskNames(disk.Names())); err != nil {
 		c.job(e, disk, file, commits).Abandon()
 		return err
 	}

@@ -45,24 +45,42 @@ var allowsOthers = lazy.Regexp(`(?m)^\s*user_allow_other\b`)
 // isShared reports whether an owner lets others than this process's user open a file.
 func isShared(uid, gid int) bool { return gid >= 0 || uid >= 0 && uid != os.Geteuid() }
 
-// mountFUSE returns the descriptor on which the kernel sends the file's requests. go-fuse can mount too, but keeps that to itself.
+// mountFUSE returns the descriptor on which the kernel sends the file's requests.
 func (f File) mountFUSE(point *os.File) (device int, err error) {
-	options := fmt.Sprint("default_permissions,max_read=", maxWrite)
-	if os.Geteuid() == 0 || isShared(f.UID, f.GID) {
+	if os.Geteuid() != 0 {
+		defer point.Chmod(lockedMode) //nolint:errcheck // isWritten still shows a write
+	}
+	onLink := fmt.Sprint("/proc/self/fd/", point.Fd()) // the path itself would be followed
+	return fuseMount{source: f.Socket, system: fileSystem, maxRead: maxWrite, forOthers: isShared(f.UID, f.GID)}.at(f.Path, onLink)
+}
+
+// fuseMount describes a file system whose root is a file or a folder.
+type fuseMount struct {
+	source, system    string
+	maxRead           int
+	folder, forOthers bool
+}
+
+// at returns the device. Root mounts on target, which stands for the path. go-fuse can mount too, but keeps the device to itself.
+func (m fuseMount) at(path, target string) (device int, err error) {
+	options := fmt.Sprint("default_permissions,max_read=", m.maxRead)
+	if os.Geteuid() == 0 || m.forOthers {
 		options += ",allow_other"
 	}
 	if os.Geteuid() != 0 {
-		source := strings.NewReplacer(`\`, `\\`, `,`, `\,`).Replace(f.Socket)
-		defer point.Chmod(lockedMode) //nolint:errcheck // isWritten still shows a write
-		return fusermount(f.Path, options+",subtype="+fileSystem+",fsname="+source)
+		source := strings.NewReplacer(`\`, `\\`, `,`, `\,`).Replace(m.source)
+		return fusermount(path, options+",subtype="+m.system+",fsname="+source)
 	}
 	device, err = unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return 0, err
 	}
-	options += fmt.Sprintf(",fd=%d,rootmode=%o,user_id=0,group_id=%d", device, unix.S_IFREG, os.Getegid())
-	onLink := fmt.Sprint("/proc/self/fd/", point.Fd()) // the path itself would be followed
-	if err := unix.Mount(f.Socket, onLink, "fuse."+fileSystem, unix.MS_NOSUID|unix.MS_NODEV, options); err != nil {
+	root := unix.S_IFREG
+	if m.folder {
+		root = unix.S_IFDIR
+	}
+	options += fmt.Sprintf(",fd=%d,rootmode=%o,user_id=0,group_id=%d", device, root, os.Getegid())
+	if err := unix.Mount(m.source, target, "fuse."+m.system, unix.MS_NOSUID|unix.MS_NODEV, options); err != nil {
 		return 0, errors.Join(err, unix.Close(device))
 	}
 	return device, nil

@@ -45,10 +45,13 @@ func RunHolder(ctx context.Context, data, vm string, files []File) error {
 	}
 	defer null.Close()
 	node := &nodeClient{Data: data, VM: vm}
-	return hold(ctx, files, node, func() *exec.Cmd { return fileProcess(serverVerb, os.Args[2:]...) }, func() {
-		fmt.Print(filesReady)
-		_, _ = syscall.Dup3(int(null.Fd()), 1, 0), syscall.Dup3(int(null.Fd()), 2, 0) // all three are open
-	})
+	return hold(ctx, files, node, func() *exec.Cmd { return fileProcess(serverVerb, os.Args[2:]...) }, func() { sayReady(null) })
+}
+
+// sayReady lets startDetached return.
+func sayReady(null *os.File) {
+	fmt.Print(filesReady)
+	_, _ = syscall.Dup3(int(null.Fd()), 1, 0), syscall.Dup3(int(null.Fd()), 2, 0) // all three are open
 }
 
 // RunServer is the whole life of the holder's child. The files end with the process endsWith, unless that is 0.

@@ -1,13 +1,15 @@
 package diskfile
 
 import (
-	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -80,26 +82,36 @@ func (m Mounts) Serve(ctx context.Context) (stop func(), _ error) {
 	for _, file := range unserved {
 		server.Args = append(server.Args, file.String())
 	}
-	server.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-	output, err := server.StdoutPipe()
+	_, end, err := startDetached(server)
 	if err != nil {
-		return nil, err
-	}
-	server.Stderr = server.Stdout
-	if err := server.Start(); err != nil {
-		return nil, err
-	}
-	end := func() { _, _ = syscall.Kill(-server.Process.Pid, syscall.SIGTERM), server.Wait() } // they may have ended with the disk
-	said, _ := io.ReadAll(output)                                                              // a failure cuts the last word off
-	if !bytes.HasSuffix(said, []byte(filesReady)) {
-		end()
-		err := fmt.Errorf("serving the disk as a file: %s", bytes.TrimSpace(said))
-		if server.ProcessState.ExitCode() == exitRetry {
-			err = retry.Later(err)
-		}
-		return nil, err
+		return nil, fmt.Errorf("serving the disk as a file: %w", err)
 	}
 	return func() { m.awaitSignOff(ctx); end() }, nil
+}
+
+// startDetached starts a process in a session of its own, and returns what that has printed before it called sayReady.
+func startDetached(cmd *exec.Cmd) (said string, end func(), _ error) {
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	output, err := cmd.StdoutPipe()
+	if err != nil {
+		return "", nil, err
+	}
+	cmd.Stderr = cmd.Stdout
+	if err := cmd.Start(); err != nil {
+		return "", nil, err
+	}
+	end = func() { _, _ = syscall.Kill(-cmd.Process.Pid, syscall.SIGTERM), cmd.Wait() } // they may have ended with the disk
+	all, _ := io.ReadAll(output)                                                        // a failure cuts the last word off
+	said, ready := strings.CutSuffix(string(all), filesReady)
+	if ready {
+		return said, end, nil
+	}
+	end()
+	err = errors.New(strings.TrimSpace(said))
+	if cmd.ProcessState.ExitCode() == exitRetry {
+		err = retry.Later(err)
+	}
+	return "", nil, err
 }
 
 // awaitSignOff lets the server of a job's closed files hang up on a node that answers. After a restart of the node it must first

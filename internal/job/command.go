@@ -17,7 +17,10 @@ import (
 )
 
 // formats maps each placeholder's name to its form of the disk. libvirt's is only a variable.
-var formats = map[string]string{"uri": "uri", "drive": "qemu", "blockdev": "blockdev", "vhost-user": "vhost-user", "libvirt": "libvirt", "file": "file"}
+var formats = map[string]string{"uri": "uri", "drive": "qemu", "blockdev": "blockdev", "vhost-user": "vhost-user", "libvirt": "libvirt", "file": "file", partFormat: partFormat}
+
+// partFormat is followed by a part's name, where the others have a disk's.
+const partFormat = "part"
 
 // variable returns the name of a placeholder's variable, such as SWARMBOOT_DRIVE_DATA for {drive:data}.
 func variable(placeholder string) string {
@@ -32,9 +35,9 @@ func isVariableOf(placeholder, setting string) bool {
 // Each pattern's groups are the text before a placeholder, its name, its disk's name, and any text after it.
 // A disk's name is matched loosely, so that a wrong one is refused and not passed on.
 var (
-	leadingPlaceholder = lazy.Regexp(`^()\{(uri|drive|blockdev|vhost-user|file)(?::([-.\w]+))?\}`)
-	// uriOption matches {uri} or {file} as the whole value of an option, alone or in a list. The text of a script hardly ever looks like that.
-	uriOption       = lazy.Regexp(`((?:^|,)[-.\w]+=)\{(uri|file)(?::([-.\w]+))?\}(,|$)`)
+	leadingPlaceholder = lazy.Regexp(`^()\{(uri|drive|blockdev|vhost-user|file|part)(?::([-.\w]+))?\}`)
+	// uriOption matches {uri}, {file} or {part:NAME} as the whole value of an option, alone or in a list. The text of a script hardly ever looks like that.
+	uriOption       = lazy.Regexp(`((?:^|,)[-.\w]+=)\{(uri|file|part)(?::([-.\w]+))?\}(,|$)`)
 	vhostUserOption = lazy.Regexp(`(=)\{(vhost-user)(?::([-.\w]+))?\}()`)
 )
 
@@ -72,10 +75,13 @@ func (c Command) namesOuterDisk() bool {
 	return slices.ContainsFunc(c.Args, func(argument string) bool { return namesDisk(argument, outer) })
 }
 
-func (c Command) hasPlaceholder() bool { return len(disksOfPlaceholders(c.Args)) > 0 }
+func (c Command) hasPlaceholder() bool { return len(namesOfPlaceholders(c.Args, false)) > 0 }
 
 // DiskNames lists the disks that the job's own placeholders stand for.
-func (c Command) DiskNames() []string { return disksOfPlaceholders(c.Args[:c.Own]) }
+func (c Command) DiskNames() []string { return namesOfPlaceholders(c.Args[:c.Own], false) }
+
+// PartNames lists the parts that they stand for.
+func (c Command) PartNames() []string { return namesOfPlaceholders(c.Args[:c.Own], true) }
 
 // WantsFile reports whether one of the job's own placeholders is {file} or {file:NAME}.
 func (c Command) WantsFile() bool {
@@ -95,7 +101,7 @@ func (c Command) disksByForm() (asFile, bySocket []string) {
 		expand(argument, func(format, disk string) string {
 			if format == "file" {
 				asFile = append(asFile, disk)
-			} else {
+			} else if format != partFormat {
 				bySocket = append(bySocket, disk)
 			}
 			return ""
@@ -116,10 +122,12 @@ func (c Command) CheckFileOption(file string) error {
 	return nil
 }
 
-func disksOfPlaceholders(arguments []string) (names []string) {
+func namesOfPlaceholders(arguments []string, ofParts bool) (names []string) {
 	for _, argument := range arguments {
-		expand(argument, func(_, disk string) string {
-			names = append(names, disk)
+		expand(argument, func(format, name string) string {
+			if (format == partFormat) == ofParts {
+				names = append(names, name)
+			}
 			return ""
 		})
 	}
@@ -151,11 +159,19 @@ func expand(argument string, form func(format, disk string) string) string {
 	return start + replace(vhostUserOption(), replace(uriOption(), argument))
 }
 
+func (j *Job) form(format, name string) string {
+	if format == partFormat {
+		part, _ := j.Disk.Part(name) // the caller has checked the names
+		return part.Path
+	}
+	return j.Form(format, name)
+}
+
 // withDisk gives the job its disk, in its arguments and in its environment.
 func (j *Job) withDisk(ctx context.Context) *exec.Cmd {
 	disk, arguments := j.Disk, slices.Clone(j.Command.Args)
 	for i, argument := range arguments[:j.Command.Own] {
-		arguments[i] = expand(argument, j.Form)
+		arguments[i] = expand(argument, j.form)
 	}
 	var sockets []string
 	for _, d := range disk.All() {
@@ -177,6 +193,11 @@ func (j *Job) withDisk(ctx context.Context) *exec.Cmd {
 			if value := j.Form(format, d.Name); value != "" {
 				cmd.Env = append(cmd.Env, variable(strings.TrimSuffix(name+":"+d.Name, ":"))+"="+value)
 			}
+		}
+	}
+	for _, part := range disk.Parts {
+		if part.Path != "" {
+			cmd.Env = append(cmd.Env, variable(partFormat+":"+part.Name)+"="+part.Path)
 		}
 	}
 	cmd.Env = append(cmd.Env, "SWARMBOOT_VM_NAME="+disk.VM)

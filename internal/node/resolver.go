@@ -119,7 +119,10 @@ func (r *resolver) ask(ctx context.Context, ref catalog.Ref, lookUp lookup, mayR
 	case recalls():
 		r.log.Warn("no origin answered: using what is known of the image", "image", ref.Name, "err", err)
 		image, err = r.origins.Recall(ref)
-		image.Plan = r.plan(image.Digest)
+		image.Plan, image.Parts = r.plan(image.Digest), originclient.UnknownParts
+		if known := r.byDigest(image.Digest).Image; known.Digest == image.Digest {
+			image.Parts = known.Parts
+		}
 	default:
 		err = retry.Later(fmt.Errorf("the origins gave no image for %s within %v: %w", ref.Name, timeout, err))
 	}

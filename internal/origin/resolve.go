@@ -56,8 +56,12 @@ func (o *Origin) resolve(r *http.Request, q originapi.Query) (answer originapi.A
 		return answer, err
 	} else if !o.offers(answer.Record) {
 		return answer, retry.Later(fmt.Errorf("it has yet to get image %s from another origin, or from a repeat of its publish", answer.Record.Name))
-	} else if err := o.checkReader(r.Context(), q, answer.Record); err != nil {
-		return answer, err
+	}
+	// If the root page cannot be read here, another origin may know better, or the caller meets that by itself.
+	parts, _ := index.New(o.store, answer.Record.Digest, answer.Record.Size).Parts(r.Context(), piece.Need{})
+	answer.HasParts = len(parts) > 0
+	if answer.HasParts && q.IndexVersion < index.Version { // that program would attach it, and then fail every read
+		return answer, serve.Refused("image %s has parts, which need Swarmboot 0.7.0 or later: upgrade this host or command", answer.Record.Name)
 	}
 	answer.AlwaysAlone, answer.Run = o.farm.AlwaysAlone(), o.farm.run
 	answer.Plan, err = o.library.Plan(r.Context(), answer.Record)
@@ -65,18 +69,6 @@ func (o *Origin) resolve(r *http.Request, q originapi.Query) (answer originapi.A
 		o.tasks.Sometimes(func() { o.log.Warn("no fresh prefetch plan", "image", q.Name, "err", err) })
 	}
 	return answer, nil
-}
-
-// checkReader refuses an image with parts to a program that would attach it and then fail every read.
-func (o *Origin) checkReader(ctx context.Context, q originapi.Query, image store.Record) error {
-	if q.IndexVersion >= index.Version {
-		return nil
-	}
-	// If the root page cannot be read here, the caller meets that or the page's version by itself.
-	if parts, _ := index.New(o.store, image.Digest, image.Size).Parts(ctx, piece.Need{}); len(parts) > 0 {
-		return serve.Refused("image %s has parts, which need Swarmboot 0.7.0 or later: upgrade this host or command", image.Name)
-	}
-	return nil
 }
 
 // offers reports whether the store has an image whole. A tag can move in the entry that binds its image, before the record is written.

@@ -37,6 +37,7 @@ type Disk struct {
 	decoded *resident.Set
 	index   *index.Index
 	touched func(index.Entry)
+	parts   []index.Part
 }
 
 // New returns a disk for one VM. It calls touched, if not nil, for each data piece of each read: before fetching it, or
@@ -51,8 +52,14 @@ func New(pieces Pieces, decoded *resident.Set, x *index.Index, touched func(inde
 // Size is the image's length in bytes.
 func (d *Disk) Size() int64 { return d.index.Size() }
 
+// Reach lets reads go to the image's parts too, at their offsets. It must come before the first read.
+func (d *Disk) Reach(parts []index.Part) { d.parts = parts }
+
 func (d *Disk) inside(off, length int64) bool {
-	return off >= 0 && length >= 0 && off <= d.Size() && length <= d.Size()-off
+	within := func(start, size int64) bool {
+		return off >= start && length >= 0 && off-start <= size && length <= size-(off-start)
+	}
+	return within(0, d.Size()) || slices.ContainsFunc(d.parts, func(p index.Part) bool { return within(p.Offset, p.Size) })
 }
 
 func (d *Disk) outside(off, length int64) error {

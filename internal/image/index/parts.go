@@ -76,6 +76,15 @@ func (x *Index) Parts(ctx context.Context, need piece.Need) ([]Part, error) {
 	return slices.Clone(root.parts), nil
 }
 
+// TryFiles lists the places of the disk and the parts without fetching. It reports false if the root page is not in memory.
+func (x *Index) TryFiles() ([]Range, bool) {
+	root := x.top.slots[0].get()
+	if root == nil {
+		return nil, false
+	}
+	return root.files(), true
+}
+
 // A Tree is the finished index of one file. By itself it is an image without parts.
 type Tree struct {
 	Root piece.Ref

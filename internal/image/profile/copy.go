@@ -16,9 +16,11 @@ const (
 	sweepStep  = 64 << 20 // bytes of the index that are looked at in one go
 )
 
-// IsCopy reports whether the reads are those of a copy or a scan of the whole disk: mostly in ascending order,
+// IsCopy reports whether the reads are those of a copy or a scan of the whole image, with any parts: mostly in ascending order,
 // and nine tenths of the image's pieces, or of its first SweepPieces. It fetches nothing.
-func (b Boot) IsCopy(x *index.Index) bool { return len(b.Offsets) >= MinSweep && b.sweeps(x, x.Size()) }
+func (b Boot) IsCopy(x *index.Index) bool {
+	return len(b.Offsets) >= MinSweep && b.sweeps(x, index.MaxSize)
+}
 
 // StartsLikeCopy is IsCopy for as much of the disk as the reads have reached.
 func (b Boot) StartsLikeCopy(x *index.Index) bool {
@@ -44,20 +46,20 @@ func (b Boot) sweeps(x *index.Index, end int64) bool {
 	if backward > len(sorted)/4 {
 		return false
 	}
+	files, loaded := x.TryFiles()
 	var entries []index.Entry
 	read, all := 0, 0
-	for at := int64(0); at < end && all < SweepPieces; at += sweepStep {
-		var loaded bool
-		entries, loaded = x.TryLookup(entries[:0], at, min(sweepStep, end-at))
-		if !loaded {
-			return false // so nobody has read there lately
-		}
-		for _, e := range entries {
-			if _, ok := turn[e.Offset]; ok {
-				read++
+	for _, file := range files {
+		end := min(end, file.Offset+file.Length)
+		for at := file.Offset; at < end && all < SweepPieces && loaded; at += sweepStep {
+			entries, loaded = x.TryLookup(entries[:0], at, min(sweepStep, end-at))
+			for _, e := range entries {
+				if _, ok := turn[e.Offset]; ok {
+					read++
+				}
 			}
+			all += len(entries)
 		}
-		all += len(entries)
 	}
-	return read >= all-all/10
+	return loaded && read >= all-all/10 // where a page is missing, nobody has read lately
 }

@@ -26,7 +26,17 @@ func readLayout(ctx context.Context, x *index.Index) (*layout, error) {
 		l.pages = append(l.pages, page{ref, off, off + length})
 		return nil
 	}, nil)
+	if err != nil {
+		return nil, err
+	}
+	parts, err := x.Parts(ctx, piece.Need{Urgency: piece.Bulk})
+	if len(parts) > 0 { // The root states only the disk's range. It is above the parts too, and is never a leaf.
+		l.pages[0].end = index.MaxSize
+	}
 	for i, p := range l.pages {
+		if i == 0 && len(parts) > 0 {
+			continue
+		}
 		if i+1 == len(l.pages) || l.pages[i+1].start >= p.end { // nothing is below it
 			l.leaves = append(l.leaves, p)
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"swarmboot/internal/disk/imagedisk"
@@ -39,8 +40,9 @@ type Boot struct {
 	pauses  *health.Pauses
 	log     *slog.Logger
 	// id is "" if the boot must not be handed in: the node is standalone, or has not seen the disk from its start.
-	id   string
-	past Past
+	id       string
+	withheld atomic.Bool // see Withhold
+	past     Past
 
 	index   *index.Index
 	base    *meteredBase
@@ -128,6 +130,9 @@ func (h *Host) start(ctx context.Context, b *Boot, image originclient.Image, gue
 	}
 	b.base = &meteredBase{pauses: b.pauses, Disk: imagedisk.New(waitedFor{h.Images.source, h.Images.calm, use.Prefetch}, h.Images.decoded, use.Index, touched)}
 	b.base.Guest.ID = guest
+	if b.disk.Name == "" {
+		b.base.Reach(record.PlacedParts())
+	}
 	b.timer = bootTimer{attached: record.Since(), quiet: cmp.Or(h.Quiet, defaultQuiet)}
 	if b.timer.attached.After(b.since) { // the clock has gone back
 		b.timer.attached = b.since
@@ -224,7 +229,7 @@ func (b *Boot) watch(ctx context.Context, saved records.Boot, quiet time.Duratio
 			owed = b.Pieces()
 		}
 		switch {
-		case b.id == "" || now.Copy || handed >= owed:
+		case b.id == "" || b.withheld.Load() || now.Copy || handed >= owed:
 			if now.Phase == records.Over {
 				return
 			}
@@ -304,7 +309,7 @@ func (b *Boot) LastHandIn() func(context.Context) bool {
 }
 
 func (b *Boot) ownLastHandIn() func(context.Context) bool {
-	if b.Advance(true).Copy || b.id == "" || b.Pieces() == 0 {
+	if b.Advance(true).Copy || b.id == "" || b.withheld.Load() || b.Pieces() == 0 {
 		return func(context.Context) bool { return false }
 	}
 	order := b.guest.Boot()

@@ -143,6 +143,10 @@ func (t *Table) create(ctx context.Context, wanted []wantedDisk, a nodeapi.Attac
 		return nil, err
 	}
 	record.SetAll(disks)
+	record.Parts, err = t.boots.Images.Parts(ctx, images[0])
+	if err != nil {
+		return nil, fmt.Errorf("listing the parts of image %s: %w", record.Image, err)
+	}
 	listeners, err := t.listen(record)
 	if errors.Is(err, nodeapi.ErrHandOver) {
 		return nil, err

@@ -51,8 +51,9 @@ func (t *Table) Guests() []string {
 	return names
 }
 
-// Digests lists what every disk stands on, kept and refused ones too.
-func (t *Table) Digests() (digests []piece.Name) {
+// Digests lists what every disk stands on, kept and refused ones too, and what every share has.
+func (t *Table) Digests() []piece.Name {
+	digests := t.shares.Digests()
 	for _, v := range t.allVMs() {
 		digests = append(digests, v.record.Digests()...)
 	}
@@ -83,6 +84,7 @@ func (t *Table) describe(v *vm) nodeapi.Disk {
 	for _, d := range r.Disks {
 		disk.Disks = append(disk.Disks, nodeapi.NamedDisk{Name: d.Name, Image: d.Image, Tag: d.Tag, Unsure: d.Unsure, Digest: d.Digest, Size: d.Size})
 	}
+	disk = t.withParts(disk, r)
 	disk.Trouble, disk.Rewritten = v.trouble(disk.Activity), v.rewritten()
 	if r.Job != nil {
 		disk.Job, disk.Doomed, disk.Guests = r.Job.Process.PID, v.doomed.of(r.Job), v.clients.Guests()

@@ -21,6 +21,7 @@ import (
 	"swarmboot/internal/node/mounts"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/node/records"
+	"swarmboot/internal/node/shares"
 	"swarmboot/internal/node/tasks"
 	"swarmboot/internal/platform/health"
 	"swarmboot/internal/platform/systemd"
@@ -51,6 +52,7 @@ type Config struct {
 // Table has the disks of a host's VMs.
 type Table struct {
 	mounts   mounts.Set
+	shares   *shares.Set
 	config   Config
 	dir      *datadir.Dir
 	tasks    *tasks.Group
@@ -90,6 +92,7 @@ func Open(config Config) (*Table, error) {
 		config: config, dir: config.Dir, tasks: config.Tasks, log: config.Log, overlays: overlays, requests: device.NewBudget(config.Memory.Requests()),
 		vms: map[string]*vm{}, busy: map[string][]chan struct{}{}, arriving: map[string]int{},
 	}
+	t.shares = shares.NewSet(shares.Config{Images: func() *boot.Images { return t.boots.Images }, Tasks: t.tasks, VM: t.sharer, Log: t.log})
 	t.begun, t.noteBegun = context.WithCancel(context.Background())
 	t.last = t.findLastRun()
 	t.detached = openDetached(t.dir.Path("detached.json"), config.Origins, t.log)

@@ -133,10 +133,8 @@ func (c Client) send(ctx context.Context, method, name string, in any) (_ *http.
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return c.Dial(ctx) },
 	}
 	response, err := transport.RoundTrip(request)
-	if errors.Is(err, fs.ErrPermission) {
-		return nil, fmt.Errorf("only root, the node's user and its --control-group may control it: %w", err)
-	} else if err != nil {
-		return nil, retry.Later(NodeDown.Errorf("no node answers for the data folder %s: %w", c.Data, err))
+	if err != nil {
+		return nil, c.explainSilence(err)
 	}
 	if response.StatusCode == http.StatusOK {
 		return response, nil
@@ -144,6 +142,14 @@ func (c Client) send(ctx context.Context, method, name string, in any) (_ *http.
 	defer response.Body.Close()
 	text, _ := io.ReadAll(io.LimitReader(response.Body, maxRequest))
 	return nil, parseFailure(text, response.StatusCode)
+}
+
+// explainSilence describes a request that got no reply.
+func (c Client) explainSilence(err error) error {
+	if errors.Is(err, fs.ErrPermission) {
+		return fmt.Errorf("only root, the node's user and its --control-group may control it: %w", err)
+	}
+	return retry.Later(NodeDown.Errorf("no node answers for the data folder %s: %w", c.Data, err))
 }
 
 func parseFailure(text []byte, status int) error {

@@ -65,6 +65,9 @@ func handler(n Node) http.Handler {
 	mux.Handle("POST /"+protocol+"/seek", command(n.Seek))
 	mux.HandleFunc("POST /"+protocol+"/lease", letCache)
 	mux.Handle("POST /"+protocol+"/too-old", command(n.TooOld))
+	if sharer, ok := n.(Sharer); ok {
+		mux.Handle("POST /"+protocol+"/share", serveShare(sharer))
+	}
 	handle("POST", "detach", command(func(ctx context.Context, d detachRequest) (Detached, error) {
 		if d.ID != nil && (strict.Unmarshal(d.ID, &d.Detach.ID) != nil || d.Detach.ID == "") {
 			return Detached{}, BadRequest.Errorf("the id is empty or not a string: give one, or leave it out to detach whichever disk the VM has")

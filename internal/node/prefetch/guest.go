@@ -178,7 +178,6 @@ func (g *Guest) followFarm(e index.Entry) bool {
 
 // piecesOf appends the pieces that start in x, unless their index page is not in memory.
 func (g *Guest) piecesOf(batch []piece.Ref, x extent) []piece.Ref {
-	x.end = min(x.end, g.image.Index.Size())
 	if x.start >= x.end {
 		return batch
 	}

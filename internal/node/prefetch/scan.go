@@ -54,7 +54,6 @@ func (s *stream) scanWindow(e index.Entry, now time.Time, host scanLimits) int64
 // Without them a scan's window would stand still for a round trip at each leaf.
 func (g *Guest) loadIndex(x extent) {
 	m := g.image
-	x.end = min(x.end, m.Index.Size())
 	if x.start >= x.end || !g.loading.CompareAndSwap(false, true) {
 		return
 	}

@@ -1,6 +1,11 @@
 package records
 
-import "swarmboot/internal/image/piece"
+import (
+	"slices"
+
+	"swarmboot/internal/image/index"
+	"swarmboot/internal/image/piece"
+)
 
 // Disk binds one of a VM's disks to an image. The first disk's name is "", and a blank disk has only a name and a size.
 type Disk struct {
@@ -44,4 +49,13 @@ func (vm VM) Names() (names []string) {
 		names = append(names, disk.Name)
 	}
 	return names
+}
+
+// PlacedParts returns the parts with their offsets, or none if the record has been given impossible ones.
+func (vm VM) PlacedParts() []index.Part {
+	parts := slices.Clone(vm.Parts)
+	if _, err := index.PlaceParts(vm.ImageSize, parts); err != nil {
+		return nil
+	}
+	return parts
 }

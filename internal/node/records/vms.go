@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"swarmboot/internal/disk/overlay"
+	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/node/life"
 	"swarmboot/internal/node/nodeapi"
@@ -37,6 +38,7 @@ type VM struct {
 	User         *int           `json:"user,omitempty"` // who made it; nil if an earlier release did not record that
 	Attached     time.Time      `json:"attached"`
 	Disks        []Disk         `json:"disks,omitempty"` // after the first
+	Parts        []index.Part   `json:"parts,omitempty"` // of the first disk's image, without their offsets
 	// Ledgered says that its trouble has been saved since it was made. Releases before 0.6.0 saved none.
 	Ledgered bool `json:"ledgered,omitempty"`
 	// OwesTrouble says that the disk was kept while its ledger had trouble that was not saved.
@@ -57,7 +59,13 @@ const severalVersion = 3
 // fencedVersion marks a disk with a fence. Releases that do not know it refuse the disk, and so cannot let an earlier disk's guest in.
 const fencedVersion = 4
 
+// partsVersion marks a disk whose image has parts. Releases that do not know it refuse the disk, and so cannot save it without them.
+const partsVersion = 5
+
 func (vm VM) version() int {
+	if len(vm.Parts) > 0 {
+		return partsVersion
+	}
 	if vm.Fence != (process.Moment{}) {
 		return fencedVersion
 	}
@@ -138,7 +146,7 @@ func (s *VMs) Ledger(name string) string { return filepath.Join(s.dir, name, "le
 // Load reads a VM's record.
 func (s *VMs) Load(name string) (VM, error) {
 	path := filepath.Join(s.dir, name, recordFile)
-	vm, err := statefile.Read[VM](s.disk, path, version, unsyncedVersion, severalVersion, fencedVersion)
+	vm, err := statefile.Read[VM](s.disk, path, version, unsyncedVersion, severalVersion, fencedVersion, partsVersion)
 	if err == nil && vm.Name != name {
 		return VM{}, fmt.Errorf("the folder %s holds the record of VM %q", filepath.Join(s.dir, name), vm.Name)
 	}

@@ -57,6 +57,8 @@ type Query struct {
 type Answer struct {
 	Record store.Record `json:"record"`
 	Plan   piece.Ref    `json:"plan"`
+	// HasParts spares the hosts a wait for the root page of every other image.
+	HasParts bool `json:"has_parts,omitempty"`
 	// Unconfirmed means that the origin could not reach the log, and gives a name as it last knew it. 0.6.0 does so without StaleOK.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// AlwaysAlone means that the origin's log has never had another member. It may be a snapshot from before others joined.

@@ -12,5 +12,16 @@ type Image struct {
 	Tag  string    `json:"-"`    // the tag that led to it, if any
 	// Unsure means that no origin could confirm the name, so it may have been removed, and any Tag may have moved.
 	// Only Recall gives a tag so.
-	Unsure bool `json:"-"`
+	Unsure bool       `json:"-"`
+	Parts  PartsKnown `json:"parts,omitempty"`
 }
+
+// PartsKnown says whether an image has parts. Only its root page lists them.
+type PartsKnown string
+
+// What can be known.
+const (
+	NoParts      PartsKnown = ""
+	SomeParts    PartsKnown = "some"
+	UnknownParts PartsKnown = "unknown" // no origin has been asked
+)

@@ -178,6 +178,9 @@ func choose(name string, outcomes []outcome[originapi.Answer]) (image Image, err
 		} else if a.Record.Digest == image.Digest && a.Plan != (piece.Ref{}) {
 			image.Plan = a.Plan
 		}
+		if a.Record.Digest == image.Digest && a.HasParts {
+			image.Parts = SomeParts
+		}
 	}
 	return image, nil
 }

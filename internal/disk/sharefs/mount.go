@@ -1,0 +1,80 @@
+package sharefs
+
+import (
+	"errors"
+	"os"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Mount is the descriptors that keep a share alive. They are plain numbers, since an os.File would change whether they block.
+type Mount struct {
+	Device int // of /dev/fuse
+	Table  int // of the memory that its servers hand down
+}
+
+// Close gives up this process's hold.
+func (m Mount) Close() { _, _ = unix.Close(m.Device), unix.Close(m.Table) } // the descriptors go even with an error
+
+const (
+	tableVersion = 1
+	// A slot holds any request that is not refused for its opcode alone. The longest is the lookup of a name.
+	slotSize, slots = 512, 1024
+	sealed          = unix.F_SEAL_SHRINK | unix.F_SEAL_GROW | unix.F_SEAL_SEAL
+)
+
+// table is what docs/formats/share.md describes.
+type table struct {
+	version   uint64
+	namespace uint64 // of the PIDs in requests
+	opens     atomic.Int64
+	_         [slotSize - 24]byte
+	requests  [slots][slotSize]byte // a free one has the ID 0
+}
+
+const tableSize = int(unsafe.Sizeof(table{}))
+
+// NewTable makes the table for a mount that a process of that PID namespace has made.
+func NewTable(namespace uint64) (int, error) {
+	fd, err := unix.MemfdCreate("share", unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
+	if err != nil {
+		return 0, os.NewSyscallError("memfd_create", err)
+	}
+	_, err = unix.Pwrite(fd, bytesOf(&[2]uint64{tableVersion, namespace}), 0)
+	err = errors.Join(err, unix.Ftruncate(fd, int64(tableSize)))
+	_, unsealed := unix.FcntlInt(uintptr(fd), unix.F_ADD_SEALS, sealed)
+	if err := errors.Join(err, unsealed); err != nil {
+		return 0, errors.Join(err, unix.Close(fd))
+	}
+	return fd, nil
+}
+
+var errNoMount = errors.New("the descriptors are not those of a share that this release can serve")
+
+// mapTable trusts nothing about descriptors that another user has sent. A table that could shrink would crash this process.
+func (m Mount) mapTable() (_ *table, unmap func(), _ error) {
+	var device, memory unix.Stat_t
+	seals, err := unix.FcntlInt(uintptr(m.Table), unix.F_GET_SEALS, 0)
+	err = errors.Join(err, unix.Fstat(m.Device, &device), unix.Fstat(m.Table, &memory))
+	isFUSE := device.Mode&unix.S_IFMT == unix.S_IFCHR && device.Rdev == unix.Mkdev(10, 229)
+	if err != nil || !isFUSE || seals&sealed != sealed || memory.Size != int64(tableSize) {
+		return nil, nil, errNoMount
+	}
+	mapped, err := unix.Mmap(m.Table, 0, tableSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return nil, nil, os.NewSyscallError("mmap", err)
+	}
+	unmap = func() { _ = unix.Munmap(mapped) } // it is mapped
+	t := (*table)(unsafe.Pointer(&mapped[0]))
+	if t.version != tableVersion {
+		unmap()
+		return nil, nil, errNoMount
+	}
+	return t, unmap, nil
+}
+
+func bytesOf[T any](value *T) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value))
+}
