@@ -287,6 +287,7 @@ Entries from before 0.7.0 name scripts in `test/known`. Those are now in `test/s
 
 | Entry | The design that it chose | Does it stand? |
 |---|---|---|
+| [teams](teams.md) | A prefix limits what a key reads, by guarding only root pages. | Yes. |
 | [contributor-keys](contributor-keys.md) | Jobs get a role that can only add images under a prefix. | Yes. |
 | [rotation](rotation.md) | Daemons report their key's step of a rotation, and `farm` lists those that differ. | Yes. |
 | [revocation](revocation.md) | The farm's key signs revocations, which members and hosts exchange outside the log. | Yes. |

@@ -2,13 +2,16 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/coreos/go-systemd/v22/daemon"
 
 	"swarmboot/internal/cli/config"
+	"swarmboot/internal/image/store"
 	"swarmboot/internal/monitor"
 	"swarmboot/internal/node"
 	"swarmboot/internal/node/memory"
@@ -47,8 +50,9 @@ type nodeCommand struct {
 	KeepAwake bool          `default:"true" negatable:"" help:"Keep idle processors out of deep sleep while guests make many requests (default: on)."`
 	// ControlGroup lets jobs run without root. It is off because every member can read every image, and use up the host's space.
 	// Set it to a group that holds only the users who run jobs. See journal/disk-life.md.
-	ControlGroup string `placeholder:"GROUP" help:"Let this group's members have disks of their own, without root."`
-	Monitor      string `placeholder:"IP:PORT" help:"Where to serve metrics and health checks, or off (default: 127.0.0.1:7481, if it is free)."`
+	ControlGroup string   `placeholder:"GROUP" help:"Let this group's members have disks of their own, without root."`
+	GroupPrefix  []string `placeholder:"GROUP=PREFIX" help:"Let this group's members use the images whose names start with PREFIX. The control group's members can then use no others. Repeat it for more groups or prefixes."`
+	Monitor      string   `placeholder:"IP:PORT" help:"Where to serve metrics and health checks, or off (default: 127.0.0.1:7481, if it is free)."`
 
 	// Ephemeral keeps a host that has gone from holding back gc. It is off because a host that is only cut off for EphemeralSilence
 	// can lose a removed image under its guests. Turn it on for autoscaled hosts. See journal/departing-hosts.md.
@@ -100,6 +104,10 @@ func (c *nodeCommand) Run(e *env) (err error) {
 			return wrongValue{fmt.Errorf("--control-group: %w", err)}
 		}
 	}
+	prefixes, err := c.groupPrefixes(e.ctx)
+	if err != nil {
+		return wrongValue{fmt.Errorf("--group-prefix: %w", err)}
+	}
 	budget := cmp.Or(memory.Budget(c.Memory), memory.Default())
 	processors := goruntime.NewProcessors(budget.Processors())
 	go pressure.Watch(e.ctx, awake.FitTurns, func(wait time.Duration) {
@@ -120,7 +128,7 @@ func (c *nodeCommand) Run(e *env) (err error) {
 	n, err := node.Start(node.Config{
 		Data: c.Data, Listen: c.Listen, Advertise: c.Advertise, Origins: c.Origins, Site: c.Site, Rack: c.Rack, Keys: ring, Ephemeral: silence,
 		CacheLimit: int64(c.CacheSize), Memory: budget, BackgroundRate: int64(c.BackgroundRate), Timeout: c.ReadPatience, TTL: c.TTL,
-		KeepAwake: c.KeepAwake, Controllers: controllers, SharedMemory: records.SharedMemory, LastWord: 500 * time.Millisecond,
+		KeepAwake: c.KeepAwake, Controllers: controllers, GroupPrefixes: prefixes, SharedMemory: records.SharedMemory, LastWord: 500 * time.Millisecond,
 		OnVMs: processors.SetDisks, Sockets: systemd.Inherit(e.log), Version: version, Log: e.log,
 	})
 	if err != nil {
@@ -141,4 +149,23 @@ func (e *env) ready() {
 	if _, err := daemon.SdNotify(false, daemon.SdNotifyReady); err != nil {
 		e.log.Warn("could not notify systemd", "err", err)
 	}
+}
+
+func (c *nodeCommand) groupPrefixes(ctx context.Context) (all []node.GroupPrefix, _ error) {
+	for _, setting := range c.GroupPrefix {
+		name, prefix, cut := strings.Cut(setting, "=")
+		if !cut || name == "" || prefix == "" {
+			return nil, fmt.Errorf("%.80q is not GROUP=PREFIX: for every image, give the prefix *", setting)
+		} else if prefix == "*" {
+			prefix = ""
+		} else if err := store.CheckName(prefix); err != nil {
+			return nil, err
+		}
+		group, err := lookupOwner(ctx, ":"+name)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, node.GroupPrefix{GID: group.GID, Prefix: prefix})
+	}
+	return all, nil
 }

@@ -285,17 +285,19 @@ func (p printable) Finish(ctx context.Context, r store.Record) (store.Record, er
 	return p.Destination.Finish(ctx, r)
 }
 
-// connect refuses at once what the origins would refuse a contributor's key only after the upload.
+// connect refuses at once what the origins would refuse a key with a prefix only after the upload.
 func (c *releaseFlags) connect(needsPublisher bool) (*originclient.Client, error) {
 	ring, err := keys.Load(c.Key)
 	if err != nil {
 		return nil, err
 	}
-	role := keys.Publisher
-	if key := ring.Info(); key.Role == keys.Contributor && len(c.Tag) == 0 && !needsPublisher {
-		if err := key.MayAdd(c.Name); err != nil {
+	key, role := ring.Info(), keys.Publisher
+	for _, word := range append([]string{c.Name}, c.Tag...) {
+		if err := key.MayUse(word); err != nil {
 			return nil, err
 		}
+	}
+	if key.Role == keys.Contributor && len(c.Tag) == 0 && !needsPublisher {
 		role = keys.Contributor
 	}
 	client, err := originclient.NewClient(c.To, ring, role)

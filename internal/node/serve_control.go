@@ -64,8 +64,12 @@ func (n *Node) API() nodeapi.Node {
 	if !n.isHost() {
 		return disksOnly{n.disks}
 	}
-	return struct {
+	api := struct {
 		*Node
 		*disks.Table
 	}{n, n.disks}
+	if len(n.config.GroupPrefixes) > 0 {
+		return teamsAPI{api, n.config.GroupPrefixes}
+	}
+	return api
 }

@@ -18,6 +18,8 @@ func (o *Origin) await(w http.ResponseWriter, r *http.Request) error {
 		return err
 	} else if err := store.CheckName(ref.Name); err != nil {
 		return serve.Refused("%w", err)
+	} else if err := o.teams().CheckWords(serve.CallerOf(r.Context()).Holder, ref.Name); err != nil {
+		return err
 	}
 	for first := true; ; first = false {
 		changed := o.catalog.Changed()

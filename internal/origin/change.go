@@ -57,6 +57,8 @@ func (o *Origin) change(r *http.Request, asked catalog.Command) (catalog.Outcome
 	command, err := permit(serve.CallerOf(ctx).Holder, asked)
 	if err != nil {
 		return catalog.Outcome{}, serve.Refused("%w", err)
+	} else if err := o.teams().CheckCommand(serve.CallerOf(ctx).Holder, command); err != nil {
+		return catalog.Outcome{}, err
 	} else if outcome, decided := o.catalog.Decided(command.ID); decided {
 		outcome.Image = o.catalog.WithProvenance(outcome.Image)
 		return outcome, nil
@@ -111,7 +113,7 @@ func permit(key keys.Holder, c catalog.Command) (catalog.Command, error) {
 		}
 		var err error
 		record.Provenance, err = record.Checked()
-		return command, cmp.Or(err, record.Check(), key.MayAdd(record.Name))
+		return command, cmp.Or(err, record.Check())
 	case key.Role == keys.Contributor:
 		return command, errors.New("a contributor's key may only add images")
 	}

@@ -10,6 +10,7 @@ import (
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/origin/originclient"
 	"swarmboot/internal/platform/keys"
+	"swarmboot/internal/upload"
 	"swarmboot/test/bubble"
 	"swarmboot/test/must"
 	"swarmboot/test/slow"
@@ -49,7 +50,10 @@ func TestAContributorOnlyAddsImagesUnderItsPrefix(t *testing.T) {
 		if err != nil || !record.Commit || !r.origins[0].has("failed-1") || !r.origins[1].has("failed-1") {
 			t.Fatalf("it added %+v (%v)", record, err)
 		}
-		_, _, outside := uploadToAll(ctx, job, "rc2", tinyImage)
+		u := must.Get(upload.Start(ctx, job, upload.Options{}))
+		record.Name = "rc2"
+		_, outside := u.Finish(ctx, record)
+		u.Close()
 		_, tag := job.Tag(ctx, catalog.Tagging{Tag: "failed-tag", Image: catalog.Ref{Name: "failed-1"}}, 0)
 		_, remove := job.Remove(ctx, []string{"failed-1"})
 		_, retire := job.Collect(ctx, originclient.Retention{KeepLast: 1})
@@ -59,7 +63,7 @@ func TestAContributorOnlyAddsImagesUnderItsPrefix(t *testing.T) {
 		for _, err := range []error{outside, tag, remove, retire, collect, forget, tagged, job.Pardon(ctx), job.HandIn(ctx, release.Digest, "boot", someBoot)} {
 			wantError(t, err, originapi.ErrRefused)
 		}
-		if all := must.Get(job.List(ctx)); len(all.Images) != 2 || len(all.Tags) > 0 {
+		if all := must.Get(r.client(keys.Publisher).List(ctx)); len(all.Images) != 2 || len(all.Tags) > 0 {
 			t.Errorf("the farm has %+v", all)
 		}
 	})

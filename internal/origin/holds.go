@@ -51,6 +51,8 @@ func (o *Origin) hold(w http.ResponseWriter, r *http.Request) error {
 	var asked originapi.Hold
 	if err := messages.Next(&asked); err != nil {
 		return retry.Later(fmt.Errorf("unreadable hold: %w", err))
+	} else if err := o.teams().CheckWords(serve.CallerOf(r.Context()).Holder, asked.Name, asked.Publishing); err != nil {
+		return err
 	}
 	record, err := o.readable(asked)
 	if errors.Is(err, store.ErrNotFound) && o.confirm(r.Context()) == nil { // the entry is on its way here

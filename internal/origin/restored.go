@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"net/http"
 
+	"swarmboot/internal/image/piece"
 	"swarmboot/internal/origin/dashboard"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/origin/serve"
@@ -75,12 +76,13 @@ func (o *Origin) giveViewUnlessRestored(r *http.Request, query originapi.WatchQu
 
 // serveLink sends pieces for as long as the caller's key can be trusted.
 func (o *Origin) serveLink(conn *tls.Conn) {
-	if !keys.Peer(conn.ConnectionState()).IsFarm() {
+	key := keys.Peer(conn.ConnectionState())
+	if !key.IsFarm() {
 		original := o.farm.WhileOriginal()
 		if original.Err() != nil {
 			return
 		}
 		defer context.AfterFunc(original, func() { conn.NetConn().Close() })()
 	}
-	o.pieceServer.ServeConn(conn)
+	o.pieceServer.ServeOnly(conn, func(name piece.Name) bool { return o.teams().MayRead(key, name) })
 }

@@ -8,6 +8,7 @@ import (
 
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/origin/serve"
+	"swarmboot/internal/origin/teams"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 )
@@ -30,21 +31,21 @@ func (o *Origin) routes() http.Handler {
 	member(originapi.PathReplace, serve.Answer(o.replace), keys.Publisher)
 	member(originapi.PathMoment, serve.Answer(o.giveMoment), everyone...)
 	member(originapi.PathKeyUse, serve.Answer(o.describeKeyUse), everyone...)
-	route(originapi.PathResolve, serve.Answer(o.resolve), everyone...)
+	route(originapi.PathResolve, aboutWord(o, queried, o.resolve), everyone...)
 	route(originapi.PathAwait, o.await, everyone...)
 	route(originapi.PathHold, o.hold, everyone...)
 	route(originapi.PathGone, serve.Answer(o.replica.Gone), keys.Node)
 	route(originapi.PathHandIn, serve.Answer(o.replica.HandIn), keys.Node, keys.Origin, keys.Publisher)
 	route(originapi.PathLearn, serve.Answer(o.learn), keys.Node)
-	route(originapi.PathList, serve.Answer(o.list), everyone...)
-	route(originapi.PathUsage, serve.Answer(o.replica.Usage), everyone...)
+	route(originapi.PathList, serve.Answer(o.listOwn), everyone...)
+	route(originapi.PathUsage, aboutWord(o, itself, o.replica.Usage), everyone...)
 	route(originapi.PathProveStore, o.replica.ProveStore, everyone...)
 	route(originapi.PathStock, serve.Answer(o.giveStock), keys.Origin)
-	route(originapi.PathPieces, o.replica.GivePieces, keys.Origin, keys.Publisher, keys.Contributor)
+	route(originapi.PathPieces, o.giveOwnPieces, keys.Origin, keys.Publisher, keys.Contributor)
 	route(originapi.PathBoots, serve.Answer(o.replica.ListBoots), keys.Origin)
 	route(originapi.PathBoot, serve.Answer(o.replica.GiveBoot), keys.Origin)
 	route(originapi.PathMeet, serve.Answer(o.meet), adders...)
-	route(originapi.PathLookUp, serve.Answer(o.lookUp), adders...)
+	route(originapi.PathLookUp, o.lookUpOwn, adders...)
 	route(originapi.PathLease, o.uploads.Lease, adders...)
 	route(originapi.PathFind, o.uploads.FindContents, adders...)
 	route(originapi.PathFindUnread, o.uploads.FindContents, adders...)
@@ -57,7 +58,7 @@ func (o *Origin) routes() http.Handler {
 	route(originapi.PathRelay, o.uploads.Relay, adders...)
 	route(originapi.PathLend, o.uploads.Borrow, keys.Publisher)
 	route(originapi.PathGather, serve.Answer(o.uploads.GatherLent), keys.Publisher)
-	route(originapi.PathReady, serve.Answer(o.uploads.Ready), adders...)
+	route(originapi.PathReady, serve.Answer(o.readyOwn), adders...)
 	route(originapi.PathChange, serve.Answer(o.change), adders...)
 	route(originapi.PathShelve, serve.Answer(o.uploads.OfferImage), adders...)
 	route(originapi.PathRoll, serve.Answer(o.giveRoll), keys.Publisher)
@@ -70,7 +71,7 @@ func (o *Origin) routes() http.Handler {
 	route(originapi.PathWho, serve.Answer(o.who), keys.Publisher)
 	route(originapi.PathMayForget, serve.Answer(o.mayForget), keys.Publisher)
 	route(originapi.PathForget, serve.Answer(o.forget), keys.Publisher)
-	route(originapi.PathWarm, serve.Answer(o.uploads.Warm), keys.Publisher, keys.Origin)
+	route(originapi.PathWarm, aboutWord(o, ordered, o.uploads.Warm), keys.Publisher, keys.Origin)
 	mux.Handle("/", o.guard(func(_ http.ResponseWriter, r *http.Request) error {
 		return serve.Refused("this origin does not know the request %.80q", r.URL.Path)
 	}, everyone))
@@ -100,6 +101,8 @@ func (o *Origin) guard(h serve.Handler, roles []keys.Role) http.HandlerFunc {
 				originapi.Version, cmp.Or(version, "none"))
 		case !slices.Contains(roles, role):
 			err = serve.Refused("a caller in the %s role may not use %s", role, r.URL.Path)
+		case !teams.Admits(from.Holder, r.URL.Path):
+			err = teams.ErrFarmWide
 		case !o.tasks.Enter():
 			err = retry.Later(errors.New("the origin is stopping"))
 		default:

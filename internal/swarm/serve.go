@@ -25,9 +25,18 @@ func (s *Swarm) accept(listener net.Listener) {
 			s.config.Log.Warn("cannot accept a peer", "err", err)
 			time.Sleep(acceptPause)
 		default:
-			s.tasks.Go(func() { s.server.Serve(s.ctx, conn.(*tls.Conn), handler{s}) })
+			s.tasks.Go(func() { s.serveLink(conn.(*tls.Conn)) })
 		}
 	}
+}
+
+// serveLink refuses a key that has a prefix, since a host does not know whose a piece is.
+func (s *Swarm) serveLink(conn *tls.Conn) {
+	if key, err := link.KeyOf(s.ctx, conn); err != nil || key.Prefix != "" {
+		conn.NetConn().Close()
+		return
+	}
+	s.server.Serve(s.ctx, conn, handler{s})
 }
 
 // handler passes peers' requests to the scheduler.

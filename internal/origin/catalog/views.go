@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 )
 
@@ -66,11 +67,13 @@ type views struct {
 	live   []store.Record  // State.liveRecords
 	unheld map[string]bool // the names that are not freed, and that the store has no record of
 	strays map[string]bool // the store's records that the log does not have
+	// named has the names of each digest. It is nil until Catalog.NamesOf needs it, as only a farm with teams does.
+	named map[piece.Name][]string
 }
 
 // reindex follows the replacement of the state, or of all records.
 func (c *Catalog) reindex() {
-	c.views = views{c.state.liveRecords(), map[string]bool{}, map[string]bool{}}
+	c.views = views{c.state.liveRecords(), map[string]bool{}, map[string]bool{}, nil}
 	for key := range c.state.Names {
 		c.compare(key)
 	}
@@ -106,6 +109,7 @@ func (c *Catalog) compare(key string) {
 	name, known := c.state.Names[key]
 	_, recorded := c.held[key]
 	held := known && c.holds(name)
+	c.noteDigests(key)
 	setMember(c.unheld, key, known && !held && !name.Freed)
 	setMember(c.strays, key, recorded && !held)
 }

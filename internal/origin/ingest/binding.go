@@ -85,7 +85,7 @@ func (u *Uploads) checkUnbound(r *http.Request, b *catalog.Binding) (err error) 
 
 // OfferImage follows the binding of a name.
 func (u *Uploads) OfferImage(r *http.Request, ref catalog.Ref) (none struct{}, _ error) {
-	if err := serve.CallerOf(r.Context()).MayAdd(ref.Name); err != nil {
+	if err := serve.CallerOf(r.Context()).MayUse(ref.Name); err != nil {
 		return none, serve.Refused("%w", err)
 	}
 	record, err := u.config.Catalog.Image(ref.Name)

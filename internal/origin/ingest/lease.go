@@ -36,6 +36,7 @@ type publish struct {
 	*store.Lease
 	ctx     context.Context // ends with the lease
 	sent    func()          // says that it has no more pieces to send
+	shown   *shown          // nil unless the key has a prefix
 	dealing sync.Once
 	donors  func() *store.Donors            // loaded only for a publish that asks for plans
 	lender  atomic.Pointer[lender]          // nil unless the publish is early
@@ -81,7 +82,7 @@ func (u *Uploads) Lease(w http.ResponseWriter, r *http.Request) error {
 	}
 	defer held.Close()
 	held.Proof.Yield = u.config.Guests.Yield
-	if _, taken := u.leases.open.LoadOrStore(id, &publish{Lease: held, ctx: r.Context(), sent: sent, donors: sync.OnceValue(u.config.Store.Donors)}); taken {
+	if _, taken := u.leases.open.LoadOrStore(id, &publish{Lease: held, ctx: r.Context(), sent: sent, shown: u.newShown(r), donors: sync.OnceValue(u.config.Store.Donors)}); taken {
 		return serve.Refused("another publish has this lease")
 	}
 	defer u.leases.open.Delete(id)

@@ -107,7 +107,7 @@ func (u *Uploads) receive(w http.ResponseWriter, r *http.Request, peers []*origi
 // Ready checks that the store has as much of an upload as the publisher says, and then lets its lease bind it.
 func (u *Uploads) Ready(r *http.Request, asked originapi.Ready) (none struct{}, _ error) {
 	record := asked.Record
-	if err := cmp.Or(record.Check(), serve.CallerOf(r.Context()).MayAdd(record.Name)); err != nil {
+	if err := cmp.Or(record.Check(), serve.CallerOf(r.Context()).MayUse(record.Name)); err != nil {
 		return none, serve.Refused("%w", err)
 	}
 	lease, err := u.leases.of(r)

@@ -94,7 +94,12 @@ func New(config Config) *Server {
 }
 
 // ServeConn runs one link, accepted through link.Listen, until it ends.
-func (s *Server) ServeConn(conn *tls.Conn) { s.links.Serve(s.ctx, conn, handler{s}) }
+func (s *Server) ServeConn(conn *tls.Conn) { s.ServeOnly(conn, func(piece.Name) bool { return true }) }
+
+// ServeOnly is ServeConn for a caller that may have only some pieces. It is told of the others what it would be told of missing ones.
+func (s *Server) ServeOnly(conn *tls.Conn, mayHave func(piece.Name) bool) {
+	s.links.Serve(s.ctx, conn, handler{s, mayHave})
+}
 
 // Close ends all links.
 func (s *Server) Close() { s.stop() }
@@ -190,7 +195,10 @@ func (s *Server) count(name piece.Name, stored []byte) {
 	}
 }
 
-type handler struct{ *Server }
+type handler struct {
+	*Server
+	mayHave func(piece.Name) bool
+}
 
 func (h handler) Opened(c *link.Client) {
 	h.mu.Lock()
@@ -199,6 +207,10 @@ func (h handler) Opened(c *link.Client) {
 }
 
 func (h handler) Received(c *link.Client, m *wire.Message) {
+	if m.Kind == wire.Ask && !h.mayHave(m.Name) {
+		c.Send(&wire.Message{Kind: wire.Refuse, Name: m.Name})
+		return
+	}
 	if m.Kind == wire.Promote && m.Urgency == piece.Demand && h.config.Promote != nil {
 		h.config.Promote(m.Name)
 	}

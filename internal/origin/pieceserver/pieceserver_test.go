@@ -65,7 +65,7 @@ func TestOnlyAGuestsRequestCountsAsServingGuests(t *testing.T) {
 		defer s.Close()
 		for urgency, want := range map[piece.Urgency]bool{piece.Demand: true, piece.Soon: true, piece.Bulk: false, piece.Idle: false} {
 			time.Sleep(time.Second)
-			handler{s}.Received(nil, &wire.Message{Kind: wire.Promote, Urgency: urgency})
+			handler{s, func(piece.Name) bool { return true }}.Received(nil, &wire.Message{Kind: wire.Promote, Urgency: urgency})
 			if got := s.SinceGuestAsked() == 0; got != want {
 				t.Errorf("whether urgency %v counts is %v", urgency, got)
 			}

@@ -18,7 +18,7 @@ import (
 type Holder struct {
 	Role    Role      `json:"role,omitempty"`   // empty for the farm's own key
 	Label   string    `json:"label,omitempty"`  // whose it is, for the logs
-	Prefix  string    `json:"prefix,omitempty"` // a contributor's: how the names that it adds must start
+	Prefix  string    `json:"prefix,omitempty"` // how the names and tags that it uses must start
 	Expires time.Time `json:"expires,omitzero"` // in whole seconds; zero for never
 }
 
@@ -36,8 +36,10 @@ func (h Holder) Check() error {
 	switch {
 	case !h.Role.valid():
 		return fmt.Errorf("unknown role %q: want node, origin, publisher, contributor or reader", h.Role)
-	case (h.Role == Contributor) != (h.Prefix != ""):
-		return errors.New("a contributor's key needs a prefix, and no other takes one")
+	case h.Role == Contributor && h.Prefix == "":
+		return errors.New("a contributor's key needs a prefix")
+	case h.Prefix != "" && (h.Role == Node || h.Role == Origin):
+		return errors.New("hosts and origins handle every image, so their keys take no prefix")
 	case h.Label != "":
 		return CheckName(h.Label)
 	}
@@ -68,10 +70,13 @@ func (h Holder) String() string { return cmp.Or(h.Label, unlabelled+string(h.Rol
 // IsFarm reports whether a peer holds the farm's own key.
 func (h Holder) IsFarm() bool { return h.Label == farmLabel }
 
-// MayAdd fails if a name is outside the key's prefix.
-func (h Holder) MayAdd(name string) error {
-	if !strings.HasPrefix(name, h.Prefix) {
-		return fmt.Errorf("%w: this key can only add images whose names start with %s", ErrWrongRole, h.Prefix)
+// Covers reports whether a name or a tag is within the key's prefix.
+func (h Holder) Covers(name string) bool { return strings.HasPrefix(name, h.Prefix) }
+
+// MayUse is Covers with the reason.
+func (h Holder) MayUse(name string) error {
+	if !h.Covers(name) {
+		return fmt.Errorf("%w: this key can only use images and tags whose names start with %s", ErrWrongRole, h.Prefix)
 	}
 	return nil
 }
@@ -86,13 +91,20 @@ func (h Holder) derivation() string {
 	return strings.TrimRight(text, " ")
 }
 
+// limited comes before the role of a reader or a publisher that has a prefix. An origin of 0.6.0 would ignore the prefix, but refuses that role.
+const limited = "limited-"
+
 func (h Holder) subject() pkix.Name {
-	return pkix.Name{CommonName: string(h.Role), OrganizationalUnit: strings.Fields(h.Label), Organization: strings.Fields(h.Prefix)}
+	role := string(h.Role)
+	if h.Prefix != "" && h.Role != Contributor {
+		role = limited + role
+	}
+	return pkix.Name{CommonName: role, OrganizationalUnit: strings.Fields(h.Label), Organization: strings.Fields(h.Prefix)}
 }
 
 func holderOf(cert *x509.Certificate) Holder {
 	name := cert.Subject
-	holder := Holder{Role: Role(name.CommonName), Label: strings.Join(name.OrganizationalUnit, " "), Prefix: strings.Join(name.Organization, " ")}
+	holder := Holder{Role: roleOf(cert), Label: strings.Join(name.OrganizationalUnit, " "), Prefix: strings.Join(name.Organization, " ")}
 	if cert.NotAfter.Before(never) {
 		holder.Expires = cert.NotAfter
 	}

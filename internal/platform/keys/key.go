@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/text/encoding/unicode"
@@ -173,7 +174,9 @@ func farmID(public []byte) string { return hex.EncodeToString(public[:4]) }
 
 func issuerName(farm []byte) pkix.Name { return pkix.Name{CommonName: farmID(farm)} }
 
-func roleOf(cert *x509.Certificate) Role { return Role(cert.Subject.CommonName) }
+func roleOf(cert *x509.Certificate) Role {
+	return Role(strings.TrimPrefix(cert.Subject.CommonName, limited))
+}
 
 func signedBy(farm []byte, cert *x509.Certificate) bool {
 	return ed25519.Verify(farm, cert.RawTBSCertificate, cert.Signature)

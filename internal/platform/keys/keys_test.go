@@ -93,7 +93,7 @@ func TestALimitedKeyCannotPassForAnother(t *testing.T) {
 		}
 		files = append(files, ring.key.file)
 	}
-	for _, holder := range []Holder{{Role: Contributor}, {Role: Publisher, Prefix: "failed-"}, {Role: Publisher, Label: "two\nlines"}, {Role: Node, Label: farmLabel}} {
+	for _, holder := range []Holder{{Role: Contributor}, {Role: Node, Prefix: "failed-"}, {Role: Publisher, Label: "two\nlines"}, {Role: Node, Label: farmLabel}} {
 		if _, err := farm.IssueTo(holder); err == nil {
 			t.Errorf("%#v was issued", holder)
 		}

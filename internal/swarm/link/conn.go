@@ -1,6 +1,7 @@
 package link
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
 	"net"
@@ -20,6 +21,17 @@ const handshakeTime = 12 * time.Second
 // Listen returns a TLS listener whose connections can become links. config is from ring.Server.
 func Listen(l net.Listener, ring *keys.Ring, config *tls.Config) net.Listener {
 	return gate.ListenTLS(l, ring, config, func(raw net.Conn) net.Conn { return &socket{Conn: raw} })
+}
+
+// KeyOf waits for the handshake of a connection from Listen, and returns whose key the caller has.
+func KeyOf(ctx context.Context, conn *tls.Conn) (keys.Holder, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTime)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { conn.NetConn().Close() })()
+	if err := conn.Handshake(); err != nil {
+		return keys.Holder{}, err
+	}
+	return keys.Peer(conn.ConnectionState()), nil
 }
 
 // LastHeard returns when the other end last sent anything, or hung up. It takes a connection from Listen that has ended its handshake,
