@@ -292,13 +292,13 @@ func (c *releaseFlags) connect(needsPublisher bool) (*originclient.Client, error
 		return nil, err
 	}
 	key, role := ring.Info(), keys.Publisher
-	for _, word := range append([]string{c.Name}, c.Tag...) {
-		if err := key.MayUse(word); err != nil {
-			return nil, err
-		}
-	}
 	if key.Role == keys.Contributor && len(c.Tag) == 0 && !needsPublisher {
 		role = keys.Contributor
+	}
+	for _, word := range append([]string{c.Name}, c.Tag...) {
+		if err := key.MayUse(word); err != nil && key.Role == role { // the wrong role is the plainer reason
+			return nil, err
+		}
 	}
 	client, err := originclient.NewClient(c.To, ring, role)
 	if err == nil {

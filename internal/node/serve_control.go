@@ -69,7 +69,7 @@ func (n *Node) API() nodeapi.Node {
 		*disks.Table
 	}{n, n.disks}
 	if len(n.config.GroupPrefixes) > 0 {
-		return teamsAPI{api, n.config.GroupPrefixes}
+		return teamsAPI{api, api, n.config.GroupPrefixes}
 	}
 	return api
 }

@@ -19,6 +19,7 @@ type GroupPrefix struct {
 // so leaving a group gains nothing. The other calls act only on the caller's own disks.
 type teamsAPI struct {
 	nodeapi.Node
+	nodeapi.Sharer
 	groups []GroupPrefix
 }
 

@@ -11,7 +11,7 @@ func TestAJobsKeyCommitsAndIsNamedInTheLog(t *testing.T) {
 	o.run("keygen --from "+o.Key+" --role publisher --label release-ci --out ci.key", "publisher key release-ci")
 	o.run("keygen --from "+o.Key+" --role contributor --prefix failed- --label jobs --out jobs.key", "(for failed-*)")
 	o.fails("keygen --from "+o.Key+" --role contributor --out wide.key", 2, "needs a prefix")
-	o.fails("keygen --from "+o.Key+" --role publisher --prefix failed- --out wide.key", 2, "no other takes one")
+	o.fails("keygen --from "+o.Key+" --role node --prefix failed- --out wide.key", 2, "take no prefix")
 	o.fails("keygen --from "+o.Key+" --prefix failed- --out wide.key", 2, "need --role")
 	o.image("rc.raw", smallImage+"1")
 	o.run("publish rc.raw --name rc --tag latest --key ci.key")
