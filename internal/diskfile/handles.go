@@ -3,15 +3,12 @@ package diskfile
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"slices"
-	"strconv"
 	"sync"
 	"syscall"
 
-	"swarmboot/internal/platform/lazy"
 	"swarmboot/internal/platform/process"
 )
 
@@ -28,21 +25,11 @@ var (
 	several = user{PID: -2}
 )
 
-// threadsProcess matches the status of a thread that is not the kernel's.
-var threadsProcess = lazy.Regexp(`(?ms)^Tgid:\s*(\d+).*^VmSize:`)
-
-// statusOf is empty for a thread that is out of sight.
-func statusOf(thread uint32) string {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread))
-	return string(status)
-}
-
 func userOf(thread uint32) user {
-	match := threadsProcess().FindStringSubmatch(statusOf(thread))
-	if match == nil {
+	pid := process.OfThread(int(thread))
+	if pid == 0 {
 		return kernel
 	}
-	pid, _ := strconv.Atoi(match[1]) // it is all digits
 	return user{int64(pid), process.Of(pid).Start}
 }
 

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"swarmboot/internal/disk/sharefs"
-	"swarmboot/internal/node/hypervisor"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/process"
 	"swarmboot/internal/platform/retry"
@@ -50,7 +49,11 @@ func (s Share) Hold(ctx context.Context) (folder string, release func(), _ error
 	}
 	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
 	ended := make(chan struct{})
-	go func() { defer close(ended); h.hold(ctx); h.leave(context.WithoutCancel(ctx)) }()
+	go func() {
+		defer close(ended)
+		h.hold(ctx, func() bool { return false })
+		h.leave(context.WithoutCancel(ctx))
+	}()
 	return h.request.Path, func() { stop(); <-ended }, nil
 }
 
@@ -165,9 +168,8 @@ func (h *holder) connect(ctx context.Context) error {
 	return err
 }
 
-// hold returns once ctx has ended or the VM's disk has gone.
-func (h *holder) hold(ctx context.Context) {
-	absent := &nodeClient{Data: h.node.Data, Files: []File{{DelaySeconds: hypervisor.ReconnectSeconds}}}
+// hold returns once ctx has ended or the VM's disk has gone. While the node is away, it also asks isOrphan.
+func (h *holder) hold(ctx context.Context, isOrphan func() bool) {
 	for {
 		_, _, _ = h.link.Await(ctx) // the node says nothing unasked, so this is the link's end
 		if ctx.Err() != nil {
@@ -175,7 +177,7 @@ func (h *holder) hold(ctx context.Context) {
 		}
 		h.link.Close()
 		for err := h.connect(ctx); err != nil; err = h.connect(ctx) {
-			if errors.Is(err, nodeapi.NoDisk) || absent.fateWithoutNode() == Gone || !retry.Sleep(ctx, redialEvery) {
+			if errors.Is(err, nodeapi.NoDisk) || isOrphan() || !retry.Sleep(ctx, redialEvery) {
 				return
 			}
 		}

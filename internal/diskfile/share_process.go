@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"swarmboot/internal/node/hypervisor"
 	"swarmboot/internal/node/nodeapi"
 )
 
@@ -54,7 +55,9 @@ func RunShareHolder(ctx context.Context, argument string) error {
 		return nil
 	}
 	sayReady(null)
-	h.hold(ctx)
+	// Nothing else would end this process if the node's folder were deleted. Its volume may only be unmounted, so an open file waits.
+	node := &nodeClient{Data: s.Data, Files: []File{{DelaySeconds: hypervisor.ReconnectSeconds}}}
+	h.hold(ctx, func() bool { return isGone(s.Data) && !h.mount.IsOpen() || node.fateWithoutNode() == Gone })
 	if ctx.Err() == nil { // After a signal the VM goes on using the share, as after a kill.
 		h.leave(ctx)
 	}

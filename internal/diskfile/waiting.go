@@ -6,7 +6,6 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"swarmboot/internal/platform/lazy"
 	"swarmboot/internal/platform/process"
 )
 
@@ -93,11 +92,5 @@ func (w *waiting) sweep(isKilled func(thread uint32) bool) map[uint64]waiter {
 	return found
 }
 
-// pendingKill matches a thread's status if bit 8 of its pending signals is set, as the kernel does for every fatal signal.
-var pendingKill = lazy.Regexp(`(?m)^SigPnd:\s*[0-9a-f]*[13579bdf][0-9a-f]{2}$`)
-
-// isKilled reports whether a thread only waits for its answer in order to die. Other signals must not fail a request,
-// as they would not on a disk. Asynchronous requests are awaited when the signal has already been taken.
-func isKilled(thread uint32) bool {
-	return pendingKill().MatchString(statusOf(thread)) || process.Of(int(thread)).Dying()
-}
+// isKilled is the only cause for which a request fails early. Other signals must not fail one, as they would not on a disk.
+func isKilled(thread uint32) bool { return process.IsKilled(int(thread)) }

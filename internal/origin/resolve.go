@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"swarmboot/internal/image/index"
-	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/fleet"
@@ -57,9 +56,7 @@ func (o *Origin) resolve(r *http.Request, q originapi.Query) (answer originapi.A
 	} else if !o.offers(answer.Record) {
 		return answer, retry.Later(fmt.Errorf("it has yet to get image %s from another origin, or from a repeat of its publish", answer.Record.Name))
 	}
-	// If the root page cannot be read here, another origin may know better, or the caller meets that by itself.
-	parts, _ := index.New(o.store, answer.Record.Digest, answer.Record.Size).Parts(r.Context(), piece.Need{})
-	answer.HasParts = len(parts) > 0
+	answer.HasParts = o.roots.hasParts(r.Context(), o.store, answer.Record)
 	if answer.HasParts && q.IndexVersion < index.Version { // that program would attach it, and then fail every read
 		return answer, serve.Refused("image %s has parts, which need Swarmboot 0.7.0 or later: upgrade this host or command", answer.Record.Name)
 	}

@@ -18,6 +18,13 @@ type Mount struct {
 // Close gives up this process's hold.
 func (m Mount) Close() { _, _ = unix.Close(m.Device), unix.Close(m.Table) } // the descriptors go even with an error
 
+// IsOpen reports whether any process had a file open or mapped, when a server last ran. Each kill of one can leave the count off by one.
+func (m Mount) IsOpen() bool {
+	var opens int64
+	_, err := unix.Pread(m.Table, bytesOf(&opens), int64(unsafe.Offsetof(table{}.opens)))
+	return err != nil || opens > 0
+}
+
 const (
 	tableVersion = 1
 	// A slot holds any request that is not refused for its opcode alone. The longest is the lookup of a name.

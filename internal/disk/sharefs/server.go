@@ -82,9 +82,6 @@ func NewServer(m Mount, shown Folder, source Source) (*Server, error) {
 // Mount returns the descriptors, which last until Close.
 func (s *Server) Mount() Mount { return s.mount }
 
-// IsOpen reports whether any process has a file open or mapped. Each kill of a server can leave the count behind it off by one.
-func (s *Server) IsOpen() bool { return s.table.opens.Load() > 0 }
-
 // Close follows Run.
 func (s *Server) Close() {
 	s.unmap()

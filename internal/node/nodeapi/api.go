@@ -170,7 +170,7 @@ type Disk struct {
 	VhostUser string      `json:"vhost_user,omitempty"`
 	Disks     []NamedDisk `json:"disks,omitempty"` // after the first
 	Parts     []Part      `json:"parts,omitempty"`
-	Share     string      `json:"share,omitempty"` // the folder with the parts' files, once a command has mounted it
+	Share     string      `json:"shared_folder,omitempty"` // the folder with the parts' files, once a command has mounted it
 	// Clients counts the open connections, and the processes that have yet to reconnect after a restart.
 	Clients      int              `json:"clients"`
 	Processes    []clients.Client `json:"processes"`

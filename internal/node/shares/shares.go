@@ -178,7 +178,7 @@ func (s *Set) prune(k key, sh *share) bool {
 		}
 		return !found
 	})
-	if len(sh.users) == 0 && !sh.server.IsOpen() {
+	if len(sh.users) == 0 && !sh.server.Mount().IsOpen() {
 		delete(s.shares, k)
 	}
 	return s.shares[k] == sh

@@ -17,9 +17,10 @@ func IsKilled(thread int) bool {
 	return pendingKill().Match(statusOf(thread)) || Of(thread).Dying()
 }
 
-var threadGroup = lazy.Regexp(`(?m)^Tgid:\s*(\d+)`)
+// threadGroup matches the status of a thread that is not the kernel's.
+var threadGroup = lazy.Regexp(`(?ms)^Tgid:\s*(\d+).*^VmSize:`)
 
-// OfThread returns the PID of a thread's process, or 0 if that is out of sight.
+// OfThread returns the PID of a thread's process, or 0 if the thread is the kernel's or out of sight.
 func OfThread(thread int) (pid int) {
 	if match := threadGroup().FindSubmatch(statusOf(thread)); match != nil {
 		pid, _ = strconv.Atoi(string(match[1])) // it is all digits
