@@ -70,7 +70,7 @@ func TestUnderDebiansKernels(t *testing.T) {
 			tool(t, "", "env", "OUT="+initrd, "sh", "-ec", pack, filepath.Join(kernels, "busybox"), root, filepath.Join(kernel, "modules"))
 			said, err := exec.CommandContext(t.Context(), "qemu-system-x86_64", "-accel", "tcg", "-icount", "shift=0,sleep=off", "-rtc", "clock=vm",
 				"-m", "1G", "-nodefaults", "-display", "none", "-serial", "stdio", "-no-reboot",
-				"-kernel", filepath.Join(kernel, "vmlinuz"), "-initrd", initrd, "-append", "console=ttyS0 quiet panic=-1 mitigations=off").CombinedOutput()
+				"-kernel", filepath.Join(kernel, "vmlinuz"), "-initrd", initrd, "-append", "console=ttyS0 quiet panic=-1 no_timer_check mitigations=off").CombinedOutput()
 			console := strings.ReplaceAll(string(said), "\r", "")
 			t.Log(console)
 			for _, want := range []string{"Linux " + series + ".", "--- PASS", "the tests exited with 0\n"} {

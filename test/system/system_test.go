@@ -153,7 +153,7 @@ func (s script) expectPass(t *testing.T) {
 	case 0:
 		t.Log(out) // which shows how near it came to its limits
 	case 1:
-		t.Error(out)
+		t.Errorf("the script has failed:\n%s", out) // .ci/run repeats what follows these words
 	default:
 		rigtest.SkipOutsideCI(t, "it could not be set up here (exit code %d):\n%s", code, out)
 	}
