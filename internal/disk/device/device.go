@@ -83,6 +83,8 @@ type Config struct {
 	Name     string
 	Disk     Disk
 	ReadOnly bool
+	// Unwritten reports whether the disk is as it was made. If it is nil, no client is told so.
+	Unwritten func() bool
 	// OnRequest hears of each request, concurrently.
 	OnRequest func()
 	// OnRead hears of each read of the disk, concurrently, unless its client left meanwhile.
@@ -145,6 +147,9 @@ func (d *Device) Name() string { return d.config.Name }
 
 // Size is the disk's length in bytes.
 func (d *Device) Size() int64 { return d.config.Disk.Size() }
+
+// Unwritten reports whether the disk is known to be as it was made.
+func (d *Device) Unwritten() bool { return d.config.Unwritten != nil && d.config.Unwritten() }
 
 // Clients is the number of open connections.
 func (d *Device) Clients() int { return int(d.clients.Load()) }

@@ -8,9 +8,10 @@ import (
 
 // export is a disk as one client is offered it.
 type export struct {
-	name     string
-	size     int64
-	readOnly bool
+	name      string
+	size      int64
+	readOnly  bool
+	unwritten func() bool
 }
 
 // terms are what a client chose during the handshake.
@@ -177,7 +178,9 @@ func parseQueries(body []byte) (export string, queries map[string]bool, ok bool)
 	return export, queries, ok && len(body) == 0
 }
 
-func (h *handshake) names(name string) bool { return name == "" || name == h.export.name }
+func (h *handshake) names(name string) bool {
+	return name == "" || name == h.export.name || name == Unwritten && h.export.unwritten()
+}
 
 // find refuses the option unless it names the export.
 func (h *handshake) find(name string) bool {

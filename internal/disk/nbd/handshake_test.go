@@ -85,7 +85,7 @@ func FuzzHandshake(f *testing.F) {
 	f.Add(appendOption(appendOption(appendOption(nil, optStructuredReply, nil),
 		optSetMetaContext, metaRequest("vm", allocationContext)), optGo, infoRequest("vm")))
 	f.Add(appendOption(appendOption(nil, optList, nil), optAbort, nil))
-	export := export{name: "vm", size: 512}
+	export := export{name: "vm", size: 512, unwritten: func() bool { return true }}
 	f.Fuzz(func(t *testing.T, options []byte) {
 		input := bytes.NewReader(append(be.AppendUint32(nil, fixedNewstyle), options...))
 		if agreed, _ := negotiate(duplex{input, io.Discard}, export); agreed.allocation && !agreed.structured {

@@ -10,6 +10,10 @@ import (
 // handshakeTimeout is ample for a starved hypervisor. A silent client then gives up its place.
 const handshakeTimeout = 10 * time.Second
 
+// Unwritten is a further name of an export, for as long as nobody has written to it. A client that has only the socket can so tell whether
+// a snapshot's memory still belongs with the disk. No VM can have this name.
+const Unwritten = "_unwritten"
+
 // Serve starts serving d on l, which must yield real sockets, and takes l over. Clients ask for d by its name or by the empty one.
 // An error of the disk that matches ENOSPC, EDQUOT or EFBIG reaches them as ENOSPC, and any other as EIO.
 func Serve(l net.Listener, d *device.Device) *device.Server {
@@ -21,7 +25,7 @@ func open(s *device.Session, peer net.Conn) (device.Connection, error) {
 	if err := peer.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return nil, err
 	}
-	agreed, err := negotiate(peer, export{s.Name(), s.Size(), s.ReadOnly()})
+	agreed, err := negotiate(peer, export{s.Name(), s.Size(), s.ReadOnly(), s.Unwritten})
 	if err != nil {
 		return nil, err
 	}

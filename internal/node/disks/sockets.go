@@ -36,6 +36,13 @@ func (t *Table) vhostUserSocket(record records.VM, slot int) string {
 
 // socketPath puts a further disk's slot in the last two letters. All paths are equally long, so a data folder that fits one fits all.
 func (t *Table) socketPath(record records.VM, slot int, suffix, keptSuffix string) string {
+	if inFolder(record) {
+		name := "disk"
+		if slot > 0 {
+			name += "." + record.Disks[slot-1].Name
+		}
+		return filepath.Join(t.socketFolder(record), name+suffix)
+	}
 	if record.Kept {
 		suffix = keptSuffix
 	}
@@ -69,6 +76,9 @@ func (t *Table) listen(record records.VM) (s sockets, err error) {
 
 // listenAt lets in a disk's user too, who must be able to commit it even if its socket has another owner.
 func (t *Table) listenAt(path string, record records.VM) (net.Listener, error) {
+	if inFolder(record) {
+		return t.listenInFolder(path)
+	}
 	if record.Owner == nil || record.User == nil || *record.User == 0 || *record.User == record.Owner.UID {
 		return t.dir.Listen(path, cmp.Or(record.Owner, t.config.Controllers))
 	}

@@ -130,6 +130,9 @@ func (t *Table) adopt(v *vm, record records.VM) (*vm, error) {
 	}
 	closeErr := t.withdraw(v)
 	v.clients.Forget()
+	if record.Socket != v.record.Socket {
+		t.removeSocketFolder(v.record)
+	}
 	v = t.restore(t.open(record))
 	t.setVM(record.Name, v)
 	return v, closeErr
@@ -169,6 +172,7 @@ func (t *Table) discard(v *vm) error {
 	}
 	v.clients.Forget()
 	t.dropWatermark(v.record)
+	t.removeSocketFolder(v.record)
 	t.setVM(name, nil)
 	return nil
 }

@@ -77,6 +77,7 @@ func (t *Table) findVMs(past clients.Past) error {
 			_ = os.Remove(path)
 		}
 	}
+	t.removeStrayFolders()
 	return nil
 }
 
@@ -208,7 +209,7 @@ func (t *Table) serve(v *vm, b *boot.Boot) (*vm, error) {
 		devices = append(devices, device.New(device.Config{
 			Name: nodeapi.ExportName(record.Name, d.Name), Disk: b.Meter.Disk(slots.NewDisk(disk, slot, d.Size)), ReadOnly: record.ReadOnly || record.Kept,
 			Admit: admit, OnRequest: t.config.OnRequest, OnRead: b.Meter.AddRead, Waits: b.Meter, OnDrop: dropped, OnRefusal: b.Meter.AddRefusal,
-			OnTurn: b.Meter.AddWait, Budget: t.requests, Log: t.log.With("vm", record.Name),
+			OnTurn: b.Meter.AddWait, Unwritten: func() bool { return !disk.Written() }, Budget: t.requests, Log: t.log.With("vm", record.Name),
 		}))
 	}
 	server := v.sockets.serve(devices)
@@ -221,7 +222,7 @@ type stranger struct{ error }
 // admit counts a connection as a client's, or says why it is not served.
 func (t *Table) admit(ctx context.Context, v *vm, c *continuity, slot int, peer net.Conn, meter *boot.Meter, away time.Duration) (device.Pass, error) {
 	caller, err := nodeapi.Peer(peer)
-	if err == nil && v.record.Owner == nil { // the socket is open to all who may control the node
+	if err == nil && v.record.Owner == nil && !inFolder(v.record) { // the socket is open to all who may control the node
 		if err := caller.May(v.record.Name, v.record.User); err != nil {
 			return nil, stranger{err}
 		}

@@ -40,6 +40,8 @@ func (h Host) Attach(d *Disk, unlike error, a nodeapi.Attach, caller nodeapi.Cal
 		return Step{}, err
 	}
 	switch {
+	case a.SocketFolder && !caller.Operator():
+		return Step{}, nodeapi.Forbidden.Errorf("only root and the node's user can reach a socket_folder")
 	case d == nil && a.Resume:
 		return Step{}, nodeapi.NoDisk.Errorf("VM %s has no disk to resume", a.VM)
 	case h.Draining && (d == nil || a.Fresh || d.Kept):
@@ -54,6 +56,8 @@ func (h Host) Attach(d *Disk, unlike error, a nodeapi.Attach, caller nodeapi.Cal
 		return Step{}, d.Refused
 	case unlike != nil:
 		return Step{}, unlike
+	case a.SocketFolder && !d.SocketFolder:
+		return Step{}, nodeapi.Conflict.Errorf("the disk of VM %s was attached without socket_folder: `fresh` replaces it", d.VM)
 	case a.KeepOnFailure && d.Job != nil && !d.Job.KeepOnFailure:
 		return Step{}, nodeapi.Conflict.Errorf("the job holds the disk of VM %s without keep_on_failure: `fresh` replaces the disk, and `keep` keeps it", d.VM)
 	}
@@ -86,7 +90,7 @@ func (d *Disk) newTenancy(a nodeapi.Attach) State {
 
 func (h Host) make(a nodeapi.Attach, caller nodeapi.Caller) Step {
 	name := NewName()
-	s := State{ID: name, Socket: name, TTLFrom: Unset, Renewed: time.Now()}.withTTL(a.Lifetime)
+	s := State{ID: name, Socket: name, SocketFolder: a.SocketFolder, TTLFrom: Unset, Renewed: time.Now()}.withTTL(a.Lifetime)
 	if s.TTLFrom == Unset && h.TTL != 0 {
 		s.TTL, s.TTLFrom = h.TTL, Default
 	}

@@ -17,8 +17,10 @@ type State struct {
 	ID string `json:"id"`
 	// Socket names the disk's sockets. QEMU reconnects for ever, so whoever loses a disk must also lose its socket.
 	Socket string `json:"socket"`
-	Kept   bool   `json:"kept"`
-	Job    *Job   `json:"job,omitempty"`
+	// SocketFolder puts the sockets in a folder of that name, which a container can mount. A mounted socket would go stale at the node's restart.
+	SocketFolder bool `json:"socket_folder,omitempty"`
+	Kept         bool `json:"kept"`
+	Job          *Job `json:"job,omitempty"`
 	// Commit is set while a job that means to commit the disk holds it. Unlike Job, it lasts when the disk is kept.
 	Commit *Commit `json:"commit,omitempty"`
 	// Fence keeps out every process that had started by then, unless it is a client already. It is for a disk behind a path

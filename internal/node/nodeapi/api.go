@@ -108,6 +108,8 @@ type Attach struct {
 	Fence bool `json:"fence,omitempty"`
 	// File is where the caller will mount the disk as a file.
 	File string `json:"file,omitempty"`
+	// SocketFolder puts the sockets in a folder of their own, open to whoever root mounts that for. It leaves Owner without effect.
+	SocketFolder bool `json:"socket_folder,omitempty"`
 	// Disks follow the first. Size is only the first's, and every other setting covers them all.
 	Disks []DiskRequest `json:"disks,omitempty"`
 	// A VM that has a written or kept disk gets none, unless one of these is set.
