@@ -19,7 +19,7 @@ var errNoMain = errors.New("TestMain must go through rigtest.Main")
 
 var (
 	buildDir string
-	built    sync.Map // build tags to a function that builds once
+	built    sync.Map // a program and its build tags to a function that builds once
 )
 
 // Main runs a package's tests, and then removes the binaries that they built.
@@ -41,21 +41,27 @@ func (m Main) Run() int {
 // Binary builds swarmboot with these build tags, once for all of a package's tests. A -short run skips the test.
 func Binary(t testing.TB, tags ...string) string {
 	t.Helper()
+	return Program(t, "swarmboot/cmd/swarmboot", tags...)
+}
+
+// Program is Binary for any main package of this module, or any of its tools.
+func Program(t testing.TB, importPath string, tags ...string) string {
+	t.Helper()
 	slow.Test(t)
 	list := strings.Join(tags, ",")
-	build, _ := built.LoadOrStore(list, sync.OnceValues(func() (string, error) {
+	build, _ := built.LoadOrStore(importPath+list, sync.OnceValues(func() (string, error) {
 		if buildDir == "" {
 			return "", errNoMain
 		}
-		path := filepath.Join(buildDir, "swarmboot"+list)
-		if out, err := exec.Command("go", "build", "-buildvcs=false", "-tags", list, "-o", path, "swarmboot/cmd/swarmboot").CombinedOutput(); err != nil {
+		path := filepath.Join(buildDir, filepath.Base(importPath)+list)
+		if out, err := exec.Command("go", "build", "-buildvcs=false", "-tags", list, "-o", path, importPath).CombinedOutput(); err != nil {
 			return "", fmt.Errorf("%w: %s", err, out)
 		}
 		return path, nil
 	}))
 	path, err := build.(func() (string, error))()
 	if err != nil {
-		t.Fatalf("building swarmboot: %v", err)
+		t.Fatalf("building %s: %v", importPath, err)
 	}
 	return path
 }

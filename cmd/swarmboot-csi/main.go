@@ -1,0 +1,56 @@
+// Command swarmboot-csi gives Kubernetes pods their disks. It is apart from swarmboot, which would otherwise link gRPC and start more slowly.
+package main
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"swarmboot/internal/kube"
+)
+
+// version is set by the linker for a release.
+var version = "unreleased"
+
+type folders struct {
+	Data    string `default:"/var/lib/swarmboot/node" type:"path" placeholder:"DIR" help:"The node's data folder (default: ${default})."`
+	Kubelet string `default:"/var/lib/kubelet" type:"path" placeholder:"DIR" help:"The kubelet's folder (default: ${default})."`
+}
+
+func (f folders) config() kube.Config {
+	return kube.Config{Data: f.Data, Kubelet: f.Kubelet, Version: version, Log: slog.New(slog.NewTextHandler(os.Stderr, nil))}
+}
+
+type driverCommand struct {
+	folders
+	NodeName string `required:"" placeholder:"NAME" help:"This host's name in the cluster."`
+	// Allow keeps teams from each other's images. It is off because only the operator knows the teams. Set it on a cluster that
+	// several teams share. See journal/kubernetes.md.
+	Allow kube.Grants `env:"SWARMBOOT_CSI_ALLOW" placeholder:"NAMESPACE=PREFIX" help:"Let a namespace use the names and tags with this prefix. With any of these, pods may use no other image."`
+}
+
+func (c *driverCommand) Run(ctx context.Context) error {
+	config := c.config()
+	config.NodeName, config.Grants = c.NodeName, c.Allow
+	return kube.Serve(ctx, config)
+}
+
+type holdCommand struct{ folders }
+
+func (c *holdCommand) Run(ctx context.Context) error { return kube.Hold(ctx, c.config()) }
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM, syscall.SIGINT)
+	defer stop()
+	var grammar struct {
+		Driver  driverCommand    `cmd:"" help:"Give this host's pods their volumes."`
+		Hold    holdCommand      `cmd:"" help:"Keep the volumes' files alive while the node and the driver restart together."`
+		Version kong.VersionFlag `help:"Print the version."`
+	}
+	line := kong.Parse(&grammar, kong.Description("Swarmboot's volume driver for Kubernetes."), kong.Vars{"version": version}, kong.BindFor(ctx))
+	line.FatalIfErrorf(line.Run())
+}
