@@ -43,7 +43,7 @@ func twoCards(t *testing.T) {
 // stuckLink returns a link whose first piece will stay at its card.
 func stuckLink(s *Server, local, remote string) *Client {
 	c := &Client{server: s, route: route{local: &net.TCPAddr{IP: net.ParseIP(local)}, remote: &net.TCPAddr{IP: net.ParseIP(remote)}}}
-	c.sender = sender{backlog: func() (int, int) { return piece.MaxStored, piece.MaxStored }}
+	c.sender = sender{unsent: func() int { return 0 }, backlog: func() (int, int) { return piece.MaxStored, piece.MaxStored }}
 	c.followRoute(0)
 	return c
 }

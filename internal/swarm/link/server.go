@@ -115,7 +115,7 @@ func (s *Server) Serve(ctx context.Context, conn *tls.Conn, handler Handler) {
 		c.route = route{local: raw.LocalAddr(), remote: raw.RemoteAddr()}
 		s.locked(func() {
 			c.queue = s.queue.Open(c.site, c.wake)
-			c.sender = sender{queue: c.queue, backlog: raw.backlog, wake: c.out.wake}
+			c.sender = sender{queue: c.queue, backlog: raw.backlog, unsent: raw.unsent, wake: c.out.wake}
 		})
 		handler.Opened(c)
 		err = c.run(func(m *wire.Message) { c.receive(m, handler) })

@@ -190,6 +190,12 @@ func (s *socket) backlog() (atCard, inSocket int) {
 	return atCard, inSocket
 }
 
+// unsent returns the bytes that TCP has taken, and has not yet given to the network card.
+func (s *socket) unsent() (bytes int) {
+	s.control(func(fd int) { bytes, _ = unix.IoctlGetInt(fd, unix.SIOCOUTQNSD) })
+	return bytes
+}
+
 // acknowledged reports that the socket is open, and that TCP can send on it without retransmitting or has had data within that time.
 func (s *socket) acknowledged(within time.Duration) (ok bool) {
 	s.control(func(fd int) {

@@ -18,8 +18,9 @@ const (
 	// In bytes, that is at least about one piece, and at most what fills 100 Gb/s.
 	leastUplinkQueue, mostUplinkQueue = 32 << 10, 100 << 20
 	// Bytes that are still there after this long are not in the card's queue. They wait for their host's address, or in a slow queue that
-	// the kernel does not tell of. A card that is too slow for a piece in this time is left to TCP.
+	// the kernel does not tell of. A card whose pieces all take long is given up to slowFactor times as long: see uplink.patience.
 	stuckAfter = 100 * time.Millisecond
+	slowFactor = 4
 	// rateMemory is how long what was sent counts toward the link's rate.
 	rateMemory = 128 * time.Millisecond
 )
@@ -38,6 +39,10 @@ type uplink struct {
 	queued  int       // as last measured, and what has been let through since
 	senders []*sender // that may have a part of queued
 	held    []*sender // that wait for a turn; while there are any, poll must be called
+
+	measuredAt time.Duration
+	passedAt   time.Duration // when the latest of the batches that have left the card was let through
+	passage    time.Duration // about how long batches have lately taken to leave it, apart from those that were overtaken
 
 	recent float64 // the bytes let through, fading over rateMemory
 	fadeAt time.Duration
@@ -72,6 +77,7 @@ func (all uplinks) leave(u *uplink, s *sender) {
 type sender struct {
 	queue   *sendqueue.Link
 	backlog func() (atCard, inSocket int)
+	unsent  func() int
 	wake    func()
 
 	listed, held bool // in uplink.senders, and in uplink.held
@@ -80,15 +86,7 @@ type sender struct {
 
 	atCard, inSocket int           // as last measured
 	admittedAt       time.Duration // when it was last let through
-}
-
-// measure returns the bytes that wait for the card, unless they are stuck.
-func (s *sender) measure(now time.Duration) int {
-	s.atCard, s.inSocket = s.backlog()
-	if now-s.admittedAt > stuckAfter {
-		return 0
-	}
-	return s.atCard
+	passing          bool          // what was let through has not yet been seen to leave the card
 }
 
 func (s *sender) endBatch() { s.credit, s.batch = 0, 0 }
@@ -100,6 +98,15 @@ func (u *uplink) limit() int {
 	}
 	return min(max(int(u.recent*float64(uplinkQueue)/float64(rateMemory)), leastUplinkQueue), mostUplinkQueue)
 }
+
+// patience is how long bytes count as waiting for the card. If a slow card's bytes passed for stuck, more would follow them and be
+// dropped, and what is dropped seems to have left at once. So the whole queue would pour into the sockets.
+func (u *uplink) patience() time.Duration {
+	return min(max(slowFactor*u.passage, stuckAfter), slowFactor*stuckAfter)
+}
+
+// stuck reports that what s has at the card, or has yet to give it, no longer holds the others back.
+func (u *uplink) stuck(s *sender, now time.Duration) bool { return now-s.admittedAt > u.patience() }
 
 // admits reports whether s may send a piece of that size now. If not, it is woken in its turn.
 func (u *uplink) admits(s *sender, size int, now time.Duration) bool {
@@ -122,24 +129,48 @@ func (u *uplink) admits(s *sender, size int, now time.Duration) bool {
 	if !s.listed {
 		s.listed, u.senders = true, append(u.senders, s)
 	}
-	s.batch, s.admittedAt = s.batch+size, now
+	s.batch, s.admittedAt, s.passing = s.batch+size, now, true
 	u.recent += float64(size)
 	u.waits.admitted += size
 	u.shared = u.rivals.shared(u.card, size, now) || u.card.divided(now)
 	return true
 }
 
-// measure counts the batches that are being made only if the card is busy. An idle one holds nothing back.
+// measure counts what is on its way to the card only if that is busy. An idle one holds nothing back.
+// Beside the batches that are being made, that is what TCP has yet to send, as it has when the card's queue has dropped a packet.
 func (u *uplink) measure(now time.Duration) {
-	atCard, batches := 0, 0
+	busy, batches := false, 0
+	for _, s := range u.senders {
+		s.atCard, s.inSocket = s.backlog()
+		busy, batches = busy || s.atCard > 0, batches+s.batch
+	}
+	u.queued = 0
 	u.senders = slices.DeleteFunc(u.senders, func(s *sender) bool {
-		atCard, batches = atCard+s.measure(now), batches+s.batch
+		waiting, stuck := s.atCard, u.stuck(s, now)
+		if busy && s.passing && s.inSocket > 0 && !stuck {
+			waiting += s.unsent()
+		}
+		if !stuck {
+			u.queued += waiting
+		}
+		if s.passing && waiting+s.batch == 0 {
+			u.passed(s)
+		}
 		s.listed = s.atCard+s.inSocket+s.batch > 0
 		return !s.listed
 	})
-	u.queued = atCard
-	if atCard > 0 {
+	if u.queued > 0 {
 		u.queued += batches
+	}
+	u.measuredAt = now
+}
+
+// passed times a sender's bytes, which have just been found gone. It goes by when they were last seen, so that a late poll does not
+// make the card seem slow. Bytes that later ones have overtaken were in another queue.
+func (u *uplink) passed(s *sender) {
+	s.passing = false
+	if s.admittedAt >= u.passedAt {
+		u.passedAt, u.passage = s.admittedAt, min((u.passage+max(u.measuredAt-s.admittedAt, 0))/2, stuckAfter)
 	}
 }
 
@@ -147,7 +178,8 @@ func (u *uplink) measure(now time.Duration) {
 func (u *uplink) backlogged(now time.Duration) bool {
 	return len(u.held) > 0 || slices.ContainsFunc(u.senders, func(s *sender) bool {
 		next, waits := s.queue.Next()
-		return waits && next.Urgency == piece.Demand && now-s.admittedAt < 2*stuckAfter || s.measure(now) > 0
+		atCard, _ := s.backlog()
+		return waits && next.Urgency == piece.Demand && now-s.admittedAt < 2*stuckAfter || atCard > 0 && !u.stuck(s, now)
 	})
 }
 
@@ -161,13 +193,14 @@ func (u *uplink) wait() time.Duration {
 	return time.Duration(float64(rateMemory) * float64(held) / max(u.recent, leastUplinkQueue))
 }
 
-// poll gives turns until the limit is reached. If the card ran dry meanwhile, the limit was too low, and doubles.
+// poll gives turns until the limit is reached. If the card ran dry meanwhile, the limit was too low, and doubles,
+// unless the card is so slow that one piece outlasts many polls.
 func (u *uplink) poll(now time.Duration) {
 	u.measure(now)
 	if u.card.hidden(now) && u.waits.overlong(u.queued, now) {
 		u.rivals.sharedUntil, u.shared = now+sharedTime, true
 	}
-	if u.queued == 0 && !u.shared {
+	if u.queued == 0 && !u.shared && u.patience() == stuckAfter {
 		u.recent = float64(2 * u.limit() * int(rateMemory/uplinkQueue))
 	}
 	if u.queued >= u.limit() {

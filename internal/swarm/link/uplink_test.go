@@ -27,7 +27,7 @@ type card struct {
 // link adds a caller that has asked for a piece at each of the times. What a stuck one is sent never leaves its socket.
 func (c *card) link(urgency piece.Urgency, stuck bool, asked ...time.Duration) {
 	var atCard, inSocket int
-	s := &sender{queue: sendqueue.New(false).Open(func() {}), backlog: func() (int, int) { return atCard, inSocket }}
+	s := &sender{queue: sendqueue.New(false).Open(func() {}), backlog: func() (int, int) { return atCard, inSocket }, unsent: func() int { return inSocket }}
 	for _, at := range asked {
 		s.queue.Push(sendqueue.Item{Ref: piece.Ref{Size: testPiece}, Urgency: urgency, Asked: at})
 	}
@@ -104,7 +104,7 @@ func TestAQuickUplinkIsSoonKeptBusy(t *testing.T) {
 // The kernel charges a socket for what waits for its host's address just as for what waits for the card, and gives up after 3 s.
 func TestAHostThatCannotBeResolvedHoldsNobodyBackForLong(t *testing.T) {
 	c := &card{perPoll: 1 << 20}
-	gone := &sender{backlog: func() (int, int) {
+	gone := &sender{unsent: func() int { return 0 }, backlog: func() (int, int) {
 		if c.now < 3*time.Second {
 			return testPiece, testPiece
 		}
