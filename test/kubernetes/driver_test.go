@@ -159,6 +159,24 @@ func TestSharedFilesOutlastAnyTwoOfTheirThreeProcesses(t *testing.T) {
 	h.expectNothingLeft()
 }
 
+func TestAHostRecoversFromLosingAllThreeProcesses(t *testing.T) {
+	t.Parallel()
+	h := newHost(t)
+	lost := h.claim("a-1").publish()
+	h.driver.end(syscall.SIGKILL)
+	h.killNode()
+	h.startNode()
+	h.startDriver()
+	if _, err := os.ReadFile(lost.path("disk.img")); !errors.Is(err, syscall.ENOTCONN) {
+		t.Errorf("a file that nobody held gave %v", err)
+	}
+	next := h.claim("a-1").publish()
+	lost.unpublish()
+	next.expectFile("disk.img", h.image, 3)
+	next.unpublish()
+	h.expectNothingLeft()
+}
+
 func TestManyPodsComeAndGoAtOnce(t *testing.T) {
 	t.Parallel()
 	h := newHost(t)

@@ -41,14 +41,14 @@ var patiently = poll.Wait{Limit: 2 * time.Minute, Every: 20 * time.Millisecond}
 // host is a farm's only host, with a driver, and with the image a-1.
 type host struct {
 	*rig.Rig
-	t       *testing.T
+	t       testing.TB
 	kubelet string
 	image   []byte
 	driver  *program
 	csi.NodeClient
 }
 
-func newHost(t *testing.T, driverFlags ...string) *host {
+func newHost(t testing.TB, driverFlags ...string) *host {
 	rigtest.NeedRoot(t)
 	h := &host{t: t, kubelet: must.Get(filepath.EvalSymlinks(must.Get(os.MkdirTemp("", "kubelet"))))} // t.TempDir is too long for sockets
 	t.Cleanup(func() { h.unmountAll(h.kubelet); must.Pass(t, os.RemoveAll(h.kubelet)) })
