@@ -125,7 +125,7 @@ func init() {
 		path, _, _ = strings.Cut(options, ",")
 		access = unix.O_RDWR
 	}
-	want := must.Get(os.ReadFile(local))
+	want := must.Get(unix.Mmap(must.Get(unix.Open(local, unix.O_RDONLY, 0)), 0, int(must.Get(os.Stat(local)).Size()), unix.PROT_READ, unix.MAP_PRIVATE))
 	pages := must.Get(unix.Mmap(must.Get(unix.Open(path, access, 0)), 0, len(want), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE))
 	orders, answers := json.NewDecoder(os.Stdin), json.NewEncoder(os.Stdout)
 	must.Do(answers.Encode(path))

@@ -60,13 +60,37 @@ func NewTable(namespace uint64) (int, error) {
 
 var errNoMount = errors.New("the descriptors are not those of a share that this release can serve")
 
-// mapTable trusts nothing about descriptors that another user has sent. A table that could shrink would crash this process.
+func isDevice(fd int) bool {
+	var info unix.Stat_t
+	return unix.Fstat(fd, &info) == nil && info.Mode&unix.S_IFMT == unix.S_IFCHR && info.Rdev == unix.Mkdev(10, 229)
+}
+
+// isTable wants seals, since a table that shrank would crash the process that maps it.
+func isTable(fd int) bool {
+	var info unix.Stat_t
+	seals, err := unix.FcntlInt(uintptr(fd), unix.F_GET_SEALS, 0)
+	return err == nil && seals&sealed == sealed && unix.Fstat(fd, &info) == nil && info.Size == int64(tableSize)
+}
+
+// Find picks a mount from descriptors in any order. It has -1 for one that is missing.
+func Find(fds []int) (m Mount, others []int) {
+	m = Mount{-1, -1}
+	for _, fd := range fds {
+		switch {
+		case m.Device < 0 && isDevice(fd):
+			m.Device = fd
+		case m.Table < 0 && isTable(fd):
+			m.Table = fd
+		default:
+			others = append(others, fd)
+		}
+	}
+	return m, others
+}
+
+// mapTable trusts nothing about descriptors that another user has sent.
 func (m Mount) mapTable() (_ *table, unmap func(), _ error) {
-	var device, memory unix.Stat_t
-	seals, err := unix.FcntlInt(uintptr(m.Table), unix.F_GET_SEALS, 0)
-	err = errors.Join(err, unix.Fstat(m.Device, &device), unix.Fstat(m.Table, &memory))
-	isFUSE := device.Mode&unix.S_IFMT == unix.S_IFCHR && device.Rdev == unix.Mkdev(10, 229)
-	if err != nil || !isFUSE || seals&sealed != sealed || memory.Size != int64(tableSize) {
+	if !isDevice(m.Device) || !isTable(m.Table) {
 		return nil, nil, errNoMount
 	}
 	mapped, err := unix.Mmap(m.Table, 0, tableSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)

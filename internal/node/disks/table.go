@@ -92,7 +92,7 @@ func Open(config Config) (*Table, error) {
 		config: config, dir: config.Dir, tasks: config.Tasks, log: config.Log, overlays: overlays, requests: device.NewBudget(config.Memory.Requests()),
 		vms: map[string]*vm{}, busy: map[string][]chan struct{}{}, arriving: map[string]int{},
 	}
-	t.shares = shares.NewSet(shares.Config{Images: func() *boot.Images { return t.boots.Images }, Tasks: t.tasks, VM: t.sharer, Log: t.log})
+	t.shares = shares.NewSet(shares.Config{Images: func() *boot.Images { return t.boots.Images }, Tasks: t.tasks, VM: t.sharer, Store: config.Sockets, Log: t.log})
 	t.begun, t.noteBegun = context.WithCancel(context.Background())
 	t.last = t.findLastRun()
 	t.detached = openDetached(t.dir.Path("detached.json"), config.Origins, t.log)
@@ -108,6 +108,7 @@ func Open(config Config) (*Table, error) {
 func (t *Table) Serve(images Images, boots *boot.Host, heartbeat health.Heartbeat) {
 	t.images, t.boots = images, boots
 	t.restoreVMs(heartbeat, t.last.stopped)
+	t.shares.Restore()
 	t.openPassed()
 }
 

@@ -4,8 +4,11 @@
 //
 // # A share's life
 //
-// The node learns of a share when a holder sends it the mount, and so again after each restart. It stores nothing. It sends the mount
+// The node learns of a share when a holder sends it the mount, and so again after each restart. It saves nothing. It sends the mount
 // to each later holder of the same local user, so the share lives for as long as the node or any one holder does.
+//
+// A job's holder lives as long as its guest. That of an attach may be killed with the command's cgroup, while the guest runs
+// elsewhere. So under systemd the service manager holds such a share too, with a note of its users, for the node's next run.
 //
 // A VM uses a share from its holder's joining until that leaves, or the VM's disk goes. A holder's death ends nothing, since the
 // guest may live on. The node serves a share while a VM uses it or a process has one of its files open.

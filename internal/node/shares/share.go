@@ -3,6 +3,7 @@ package shares
 import (
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -22,6 +23,7 @@ const maxReaders = 4096
 // share is one mount, as the source of its server.
 type share struct {
 	set    *Set
+	key    key
 	record records.VM // of any VM that stands on its image
 	server *sharefs.Server
 	image  *imagedisk.Disk // for reads that no served VM can take
@@ -31,6 +33,7 @@ type share struct {
 	readers  map[int]*user // by thread
 	recorder *boot.Boot
 	wasRead  bool
+	note     *os.File // nil unless systemd holds the share
 }
 
 func (sh *share) files() []sharefs.File {
@@ -58,6 +61,7 @@ func (sh *share) drop(unwanted func(*user) bool) {
 	sh.users = slices.DeleteFunc(sh.users, unwanted)
 	if len(sh.users) < before {
 		clear(sh.readers)
+		sh.store(false)
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"swarmboot/internal/node/records"
 	"swarmboot/internal/node/tasks"
 	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/platform/systemd"
 )
 
 const (
@@ -38,6 +39,7 @@ type Config struct {
 	Images func() *boot.Images // called only once the node takes commands
 	Tasks  *tasks.Group
 	VM     func(name string) (VM, bool)
+	Store  *systemd.Sockets // may be nil
 	Log    *slog.Logger
 }
 
@@ -60,6 +62,12 @@ type user struct {
 	request nodeapi.ShareUse
 	link    nodeapi.ShareLink
 	unheld  atomic.Bool // the link has ended
+}
+
+func (u *user) hangUp() {
+	if u.link.UnixConn != nil { // one that was restored has none
+		u.link.Close()
+	}
 }
 
 // NewSet returns a set with no shares.
@@ -133,6 +141,7 @@ func (s *Set) join(k key, u *user, vm VM, offered *sharefs.Mount) (joined bool) 
 		_ = u.link.Say(nodeapi.Invalid, nil)
 	default:
 		sh.add(u, vm)
+		sh.store(vm.Record.Job == nil)
 		return u.link.Say(nodeapi.Served, new(sh.server.Mount())) == nil
 	}
 	return false
@@ -140,7 +149,7 @@ func (s *Set) join(k key, u *user, vm VM, offered *sharefs.Mount) (joined bool) 
 
 // start needs s.mu. It returns nil if the mount cannot be served.
 func (s *Set) start(k key, request nodeapi.ShareUse, record records.VM, m sharefs.Mount) *share {
-	sh := &share{set: s, record: record, readers: map[int]*user{}}
+	sh := &share{set: s, key: k, record: record, readers: map[int]*user{}}
 	folder := sharefs.Folder{UID: request.Owner.UID, GID: request.Owner.GID, Mode: request.Mode & 0o666, Files: sh.files()}
 	server, err := sharefs.NewServer(m, folder, sh)
 	if err != nil {
@@ -174,7 +183,7 @@ func (s *Set) prune(k key, sh *share) bool {
 	sh.drop(func(u *user) bool {
 		_, found := s.vmOf(u.request)
 		if !found {
-			u.link.Close()
+			u.hangUp()
 		}
 		return !found
 	})
@@ -191,8 +200,9 @@ func (s *Set) forget(k key, sh *share) {
 		delete(s.shares, k)
 	}
 	for _, u := range sh.users {
-		u.link.Close()
+		u.hangUp()
 	}
+	sh.unstore()
 }
 
 // leave ends a VM's use of a share, unless it has another holder.

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -25,6 +26,7 @@ type Sockets struct {
 
 	mu        sync.Mutex
 	inherited map[string]*net.UnixListener // by path; not yet claimed by Listen
+	kept      map[string][]int             // by name; not yet claimed by TakeKept
 }
 
 // Inherit takes over the sockets that an earlier run left. It returns nil if systemd did not start this process.
@@ -33,12 +35,16 @@ func Inherit(log *slog.Logger) *Sockets {
 	if manager == "" {
 		return nil
 	}
-	s := &Sockets{manager: manager, log: log, inherited: map[string]*net.UnixListener{}}
-	listeners, _ := activation.Listeners() // it gives nil for what is not a listener, and never fails
-	for _, listener := range listeners {
-		if unix, ok := listener.(*net.UnixListener); ok {
-			s.inherited[unix.Addr().String()] = unix
+	s := &Sockets{manager: manager, log: log, inherited: map[string]*net.UnixListener{}, kept: map[string][]int{}}
+	for _, file := range activation.Files(true) {
+		if name, isKept := strings.CutPrefix(file.Name(), keptPrefix); isKept {
+			s.inheritKept(name, file)
+		} else if listener, err := net.FileListener(file); err == nil {
+			if unix, ok := listener.(*net.UnixListener); ok {
+				s.inherited[unix.Addr().String()] = unix
+			}
 		}
+		file.Close() // both have made a copy
 	}
 	return s
 }
@@ -129,6 +135,6 @@ func (s *Sockets) notify(state, name string, rights []byte) {
 		err = errors.Join(syscall.Sendmsg(fd, message, rights, &syscall.SockaddrUnix{Name: s.manager}, 0), syscall.Close(fd))
 	}
 	if err != nil {
-		s.log.Warn("could not tell systemd of a socket", "name", name, "err", err)
+		s.log.Warn("could not tell systemd of a descriptor", "name", name, "err", err)
 	}
 }
