@@ -43,12 +43,4 @@ after another. A file of only zeros leaves one page of a few bytes that no image
 
 ## Parts as files on a host
 
-This is not built. What the code of `diskfile` and `node/disks` shows:
-
-- A part is a range of the image's index, so `imagedisk` needs only an offset and a length to read one. Offsets stay under 16 TiB, which profiles can hold.
-- A read-only `--file` keeps its cached pages, and outlasts the node and its server. But it belongs to one VM, and one copy in the page
-  cache needs one mount for all of a host's guests.
-- A file's processes stay in the cgroup of the command that started them. A shared file that the first job started would die with that job's
-  cgroup, and give every other guest SIGBUS. It needs an owner that outlasts both the jobs and the node.
-- A file's request fails after its delay, which is SIGBUS for a mapping. A part's must wait without limit.
-- The node would see one reader for all guests, and no read of a cached page. So only a host's first start of an image can record a part's profile.
+[shared-files](shared-files.md) has that design.

@@ -1,6 +1,9 @@
 // Package diskfile puts a VM's disk at a path of the user's choice: as a link to its socket, or as an ordinary file.
 // It runs in commands, with their user's rights, and never in the node. See journal/disk-at-a-path.md and journal/one-writer-for-a-file.md.
 //
+// It also mounts and holds a [Share], which is a folder with an image's files that the node serves itself. Packages node/shares and
+// disk/sharefs explain that, and the rest of this page is about a VM's own disks.
+//
 // # Paths
 //
 // Either kind of path leads to one socket, which no other disk ever has. A link names it, and a file is a FUSE mount whose source

@@ -84,19 +84,19 @@ func (s Share) join(ctx context.Context) (*holder, error) {
 	}
 	go clearDead(h.place.folder)
 	h.request.Path = h.place.path()
-	err = h.place.change(ctx, func() error {
-		_, err := nodeapi.OverRestart(ctx, slog.New(slog.DiscardHandler), time.Time{}, func() (struct{}, error) {
-			return struct{}{}, h.findOrMount(ctx, s.Public || isShared(s.Owner.UID, s.Owner.GID))
+	forOthers := s.Public || isShared(s.Owner.UID, s.Owner.GID)
+	// Each try takes the lock anew, since the holder that it waits for may be on its way out.
+	_, err = nodeapi.OverRestart(ctx, slog.New(slog.DiscardHandler), time.Time{}, func() (struct{}, error) {
+		return struct{}{}, h.place.change(ctx, func() error {
+			err := h.findOrMount(ctx, forOthers)
+			if h.mount != nil {
+				err = cmp.Or(h.place.hold(), err)
+			}
+			return err
 		})
-		if err == nil {
-			return h.place.hold()
-		} else if h.mount != nil && !h.place.isHeld() {
-			return errors.Join(err, h.place.clear())
-		}
-		return err
 	})
 	if err != nil {
-		h.close()
+		h.leave(context.WithoutCancel(ctx))
 		return nil, fmt.Errorf("sharing the files of image %s: %w", s.Disk.Image, err)
 	}
 	return h, nil
@@ -190,13 +190,17 @@ func (h *holder) leave(ctx context.Context) {
 	defer h.close()
 	ctx, cancel := context.WithTimeout(ctx, signOffTimeout)
 	defer cancel()
-	_, _, _ = h.link.Ask(ctx, nodeapi.Leave, nil) // a node that is away has forgotten us anyway
+	if h.mount == nil {
+		return
+	} else if h.link.UnixConn != nil {
+		_, _, _ = h.link.Ask(ctx, nodeapi.Leave, nil) // a node that is away has forgotten us anyway
+	}
 	_ = h.place.change(ctx, func() error {
 		h.place.letGo()
 		if h.place.isHeld() || h.place.source() != h.request.Mount {
 			return nil
 		}
-		disks, _ := h.node.Disks(ctx) // without the node, the mount has just lost its last descriptor
+		disks, _ := h.node.Disks(ctx) // without the node, no VM is known to need the path
 		if slices.ContainsFunc(disks, func(d nodeapi.Disk) bool { return d.Share == h.request.Path }) {
 			return nil
 		}

@@ -51,6 +51,14 @@ type host struct {
 func newHost(t *testing.T) *host { return hostOf(t, *program) }
 
 func hostOf(t *testing.T, program string) *host {
+	h := downHost(t, program)
+	h.image = h.publish("rc", imageSpec)
+	must.Pass(t, h.Up(t.Context()))
+	return h
+}
+
+// downHost has no image yet, and runs nothing.
+func downHost(t *testing.T, program string) *host {
 	slow.Test(t)
 	if os.Geteuid() != 0 {
 		rigtest.SkipOutsideCI(t, "this test needs root")
@@ -58,8 +66,7 @@ func hostOf(t *testing.T, program string) *host {
 	h := &host{t: t, Rig: rigtest.New(t, rig.Config{
 		Bin: program, Hosts: 1, Origins: 1, NodeFlags: []string{"--memory", "128MiB", "--no-keep-awake"}, Env: []string{"SWARMBOOT_MONITOR=off"},
 	})}
-	h.path, h.image = filepath.Join(h.Dir, "disk"), h.publish("rc", imageSpec)
-	must.Pass(t, h.Up(t.Context()))
+	h.path = filepath.Join(h.Dir, "disk")
 	t.Cleanup(func() {
 		h.killBoth()
 		_ = unix.Unmount(h.path, unix.MNT_DETACH|unix.UMOUNT_NOFOLLOW) // the test may have left none

@@ -12,11 +12,13 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
+	"swarmboot/internal/lab/probe"
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/process"
@@ -36,7 +38,7 @@ func noise(seed byte, length int) []byte {
 }
 
 func newSharing(t *testing.T) *sharing {
-	s := &sharing{newHost(t), map[string][]byte{
+	s := &sharing{downHost(t, *program), map[string][]byte{
 		nodeapi.SharedDisk: noise(1, mib), "memory": slices.Concat(noise(2, 6*mib), make([]byte, mib), noise(3, mib)), "state": noise(4, 333), "empty": {},
 	}}
 	line := "publish " + nodeapi.SharedDisk + " --name snap"
@@ -46,6 +48,7 @@ func newSharing(t *testing.T) *sharing {
 			line += fmt.Sprintf(" --part %s=%[1]s", name)
 		}
 	}
+	must.Pass(t, s.Up(t.Context()))
 	s.run(line)
 	return s
 }
@@ -368,4 +371,20 @@ func TestAKilledProcessDoesNotWaitForItsRead(t *testing.T) {
 	_ = killed.Wait() // it has been killed
 	must.Pass(t, s.Origins.Start())
 	survivor.finish()
+}
+
+func TestHereJobsThatComeAndGoAtOnceAllGetTheirFiles(t *testing.T) {
+	s := newSharing(t)
+	var lanes sync.WaitGroup
+	for range 6 {
+		lanes.Go(func() {
+			for range 10 {
+				if _, err := probe.Output(s.command("run snap -- cmp {part:state} state")); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	lanes.Wait()
+	s.awaitGone(filepath.Dir(s.run("run snap -- echo {part:state}")))
 }
