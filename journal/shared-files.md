@@ -67,7 +67,7 @@ a wait before each attach in an outage. So an origin's answer says whether there
 
 ## What it costs
 
-FIGURES
+[The performance page](../docs/performance.md#one-guests-disk) has the cost of page faults.
 
 ## Not built
 

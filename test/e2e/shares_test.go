@@ -56,9 +56,9 @@ func (s *shell) finish() {
 
 func (s *shell) do(line string) { s.t.Helper(); s.begin(line); s.finish() }
 
-// comparing is a line that compares some MiB of the part memory with the file from which an image was published.
-func comparing(image string, from, length int) string {
-	return fmt.Sprintf(`cmp -i %dM -n %dM "$SWARMBOOT_PART_MEMORY" %s.memory`, from, length, image)
+// comparing is a line that compares some MiB of the part memory with the file from which the image snap was published.
+func comparing(from, length int) string {
+	return fmt.Sprintf(`cmp -i %dM -n %dM "$SWARMBOOT_PART_MEMORY" snap.memory`, from, length)
 }
 
 func (s *shell) exit() {
@@ -89,7 +89,7 @@ func TestAJobGetsEachPartAsAFile(t *testing.T) {
 	outer.do(`cmp "$SWARMBOOT_PART_TWO_WORDS" snap.two-words`)
 	outer.do(outer.Path + ` run plain -- sh -c '[ -z "$SWARMBOOT_PART_MEMORY" ]'`)
 	outer.do(outer.Path + ` run snap -- sh -c '[ "$SWARMBOOT_PART_MEMORY" = "$0" ]' "$SWARMBOOT_PART_MEMORY"`)
-	outer.do(comparing("snap", 0, 6))
+	outer.do(comparing(0, 6))
 	outer.exit()
 }
 
@@ -123,7 +123,7 @@ func TestAPartThatCannotBeReadIsEveryJobsTrouble(t *testing.T) {
 	o.up()
 	reader, other := o.startShell("snap --vm reader"), o.startShell("snap --vm other --json")
 	o.loseEveryPiece()
-	reader.begin(comparing("snap", 4, 1))
+	reader.begin(comparing(4, 1))
 	o.until("the other job is in trouble too", func() bool {
 		return slices.ContainsFunc(runJSON[[]nodeapi.Disk](o, "vms")[0].Trouble, func(t nodeapi.Trouble) bool { return t.Kind == nodeapi.FailedReads })
 	})
@@ -148,7 +148,7 @@ func TestAStartsReadsOfItsPartsArePrefetchedForTheNextRelease(t *testing.T) {
 	files := imageFiles{"": make([]byte, mib), "memory": randomBytes(1, 32*mib), "state": randomBytes(2, mib)}
 	o.run(o.publishLine("snap", files))
 	first, second := o.startShell("snap --vm first"), o.startShell("snap --vm second")
-	second.do(comparing("snap", 20, 4)) // the first guest would find these pages cached
+	second.do(comparing(20, 4)) // the first guest would find these pages cached
 	first.do(`cmp "$SWARMBOOT_PART_STATE" snap.state`)
 	for _, disk := range runJSON[[]nodeapi.Disk](o, "vms") {
 		if a := disk.Activity; a.Reads == 0 || a.Boot == 0 {
@@ -182,7 +182,7 @@ func TestAJobsPartsOutlastGCARestoreAndAChangeOfRelease(t *testing.T) {
 	readsThrough := func(mend func()) {
 		t.Helper()
 		o.loseEveryPiece()
-		guest.begin(comparing("snap", from, 1))
+		guest.begin(comparing(from, 1))
 		mend()
 		guest.finish()
 		from += 4
@@ -205,7 +205,7 @@ func TestAJobsPartsOutlastGCARestoreAndAChangeOfRelease(t *testing.T) {
 		o.Hosts[0].Bin = today
 		o.up()
 	})
-	guest.do(comparing("snap", 0, 16))
+	guest.do(comparing(0, 16))
 	guest.exit()
 	o.until("gc frees the image", func() bool {
 		said, err := o.try("gc --grace 0")
