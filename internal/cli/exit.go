@@ -11,6 +11,7 @@ import (
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs"
+	"swarmboot/internal/snapshot"
 )
 
 // Exit codes.
@@ -25,7 +26,7 @@ func exitCode(err error) int {
 	switch {
 	case retry.Worthwhile(err), errors.Is(err, originapi.ErrOtherRelease):
 		return exitRetry
-	case errors.As(err, new(wrongValue)), isAny(err, keys.ErrNoKey, keys.ErrWrongRole, nodeapi.BadRequest, syscall.ENAMETOOLONG):
+	case errors.As(err, new(wrongValue)), errors.As(err, new(snapshot.Refusal)), isAny(err, keys.ErrNoKey, keys.ErrWrongRole, nodeapi.BadRequest, syscall.ENAMETOOLONG):
 		return exitUsage
 	default:
 		return exitFailed

@@ -7,15 +7,16 @@ import (
 )
 
 type hostCommands struct {
-	Node   nodeCommand   `cmd:"" help:"Run this host's daemon."`
-	Status statusCommand `cmd:"" help:"Show the node's state, and what reads are waiting for."`
-	Run    runCommand    `cmd:"" help:"Run a job on a disk of its own, which ends with it."`
-	Attach attachCommand `cmd:"" help:"Give a VM a disk, and print its NBD URI."`
-	Detach detachCommand `cmd:"" help:"Delete a VM's disk, or keep it for inspection."`
-	Commit commitCommand `cmd:"" help:"Publish a stopped or kept VM's disk as a new image."`
-	VMs    vmsCommand    `cmd:"" name:"vms" help:"List this host's disks, or the whole farm's."`
-	Drain  drainCommand  `cmd:"" help:"Take a host out of service or out of the farm, or put it back."`
-	Warm   warmCommand   `cmd:"" help:"Fetch what an image's boots read, ahead of any guest."`
+	Node     nodeCommand     `cmd:"" help:"Run this host's daemon."`
+	Status   statusCommand   `cmd:"" help:"Show the node's state, and what reads are waiting for."`
+	Run      runCommand      `cmd:"" help:"Run a job on a disk of its own, which ends with it."`
+	Attach   attachCommand   `cmd:"" help:"Give a VM a disk, and print its NBD URI."`
+	Detach   detachCommand   `cmd:"" help:"Delete a VM's disk, or keep it for inspection."`
+	Commit   commitCommand   `cmd:"" help:"Publish a stopped or kept VM's disk as a new image."`
+	Snapshot snapshotCommand `cmd:"" help:"Boot a guest once, and publish its disk and memory for jobs to resume."`
+	VMs      vmsCommand      `cmd:"" name:"vms" help:"List this host's disks, or the whole farm's."`
+	Drain    drainCommand    `cmd:"" help:"Take a host out of service or out of the farm, or put it back."`
+	Warm     warmCommand     `cmd:"" help:"Fetch what an image's boots read, ahead of any guest."`
 
 	LibvirtHook libvirtHookCommand `cmd:"" name:"libvirt-hook" help:"As libvirt's hook, give a domain the disk that its metadata names."`
 	HoldFiles   holdFilesCommand   `cmd:"" name:"hold-files" hidden:"" help:"Mount a VM's disks as files, and keep their server running."`

@@ -7,6 +7,7 @@ import (
 
 	"swarmboot/internal/diskfile"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/snapshot"
 )
 
 // share describes the files of a disk's image, for those who may open the disk.
@@ -29,7 +30,7 @@ func (f *diskFlags) startParts(e *env, disk nodeapi.Disk) nodeapi.Disk {
 		e.log.Warn("the image's parts have no files", "vm", disk.VM, "err", err)
 		return disk
 	}
-	return disk.WithShare(folder)
+	return withoutStaleMemory(disk.WithShare(folder))
 }
 
 // holdParts gives the parts of a job's disk their paths, until release. It fails only a command that names a part.
@@ -44,7 +45,7 @@ func (c *runCommand) holdParts(e *env, disk nodeapi.Disk) (_ nodeapi.Disk, relea
 		folder, release, err = share.Hold(e.ctx)
 	}
 	if err == nil {
-		return disk.WithShare(folder), release, nil
+		return withoutStaleMemory(disk.WithShare(folder)), release, nil
 	} else if len(named) == 0 {
 		e.log.Warn("the image's parts have no files", "vm", disk.VM, "err", err)
 		err = nil
@@ -60,6 +61,8 @@ func checkPartNames(disk nodeapi.Disk, named []string) error {
 	for _, name := range named {
 		if _, found := disk.Part(name); !found {
 			return wrongValue{fmt.Errorf("image %s has no part named %q; its parts are: %s", disk.Image, name, cmp.Or(strings.Join(names, ", "), "none"))}
+		} else if isStaleMemory(disk, name) {
+			return fmt.Errorf("the part %s is withheld: %w", name, snapshot.ErrWritten)
 		}
 	}
 	return nil

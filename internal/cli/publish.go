@@ -17,6 +17,7 @@ import (
 	"swarmboot/internal/image/publish"
 	"swarmboot/internal/image/source"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/snapshot"
 	"swarmboot/internal/upload"
 )
 
@@ -53,13 +54,15 @@ type publishCommand struct {
 	Warm bool `help:"With --to: have every host fetch its share meanwhile, and move the tags and return only when every rack holds the image."`
 }
 
+var errWarmNeedsOrigins error = wrongValue{errors.New("only origins can warm hosts: use --to, or run `swarmboot warm --farm` afterwards")}
+
 func (c *publishCommand) Run(e *env) error {
 	audience := originapi.Followers
 	if c.Warm {
 		audience = originapi.Everyone
 	}
 	if c.Warm && len(c.To) == 0 {
-		return wrongValue{errors.New("only origins can warm hosts: use --to, or run `swarmboot warm --farm` afterwards")}
+		return errWarmNeedsOrigins
 	}
 	if c.SHA256 != nil && c.SHA512 != nil {
 		return wrongValue{errors.New("give --sha256 or --sha512, not both")}
@@ -99,6 +102,8 @@ func (c *publishCommand) parts() (parts []publish.PartFile, _ error) {
 		name, path, _ := strings.Cut(string(text), "=")
 		if path == "" || path == "-" {
 			return nil, fmt.Errorf("%.80q names no file: write PART=FILE", source.WithoutSecrets(string(text)))
+		} else if name == snapshot.DescriptionPart {
+			return nil, fmt.Errorf("only `swarmboot snapshot` makes the part %s, since nothing here shows that the memory belongs with this disk", name)
 		}
 		parts = append(parts, publish.PartFile{Name: name, Path: path})
 	}

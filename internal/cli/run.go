@@ -38,6 +38,9 @@ type runCommand struct {
 	// will look at failures. See journal/disks-that-end.md.
 	KeepOnFailure bool          `help:"Keep the disk unless the command exits with 0 of its own accord."`
 	Timeout       time.Duration `env:"SWARMBOOT_RUN_TIMEOUT" config:"table" placeholder:"DURATION" help:"End the job and exit 124 once its command has run for this long, such as 30m; 0 is never."`
+	// Boot spares a job the checks of a resume. It is off because a boot takes many times as long. Turn it on for a command that does not
+	// fit the snapshot, or for a disk that has been written to. See journal/snapshots.md.
+	Boot bool `help:"If the image is a snapshot, boot its disk, and leave its memory unused."`
 	jobCommitFlags
 	standaloneFlags
 	Command jobCommand `arg:"" help:"What to run, after --. An argument may begin with {drive}, {uri}, {file} or {blockdev}, and {uri}, {file} or {vhost-user} may be an option's value, as in file={uri}. {drive:NAME} and so on stand for a further disk, and {part:PART} for one of the image's parts, as a read-only file."`
@@ -53,12 +56,14 @@ type runResult struct {
 	Disk      *nodeapi.Disk     `json:"disk"`
 	Kept      *nodeapi.Disk     `json:"kept,omitempty"`
 	Committed string            `json:"committed,omitempty"` // the new image's name
+	// FromSnapshot means that a guest got the saved memory, and did not boot.
+	FromSnapshot bool `json:"from_snapshot,omitempty"`
 }
 
 func (c *runCommand) Run(e *env, line *kong.Context) error {
 	e, stop := e.untilCancelled(e.ctx)
 	defer stop()
-	vm := cmp.Or(c.VM, "run-"+strings.ToLower(rand.Text()[:8]))
+	vm := c.nameVM("run")
 	commits, err := c.check(line, vm)
 	if err != nil {
 		return err
@@ -70,19 +75,29 @@ func (c *runCommand) Run(e *env, line *kong.Context) error {
 		}
 		defer stop()
 	}
+	// A disk that may be committed must outlast a job that cannot reach its node, or is killed.
+	request := nodeapi.Attach{VM: vm, KeepOnFailure: c.KeepOnFailure || len(commits) > 0, Commits: len(commits) > 0}
+	return c.withJob(e, line, request, commits.forJob(e), func(j *job.Job) error { return c.runJob(e, j) })
+}
+
+func (c *runCommand) nameVM(command string) string {
+	return cmp.Or(c.VM, command+"-"+strings.ToLower(rand.Text()[:8]))
+}
+
+// withJob borrows a disk, and gives use the job on it. use must end or abandon that job.
+func (c *runCommand) withJob(e *env, line *kong.Context, request nodeapi.Attach, commits map[nodeapi.Outcome]job.Commit, use func(*job.Job) error) error {
 	if c.File == "" && c.Command.parsed().WantsFile() {
 		c.anyFile = true
 		c.File = verbatim(filepath.Join(os.TempDir(), "swarmboot-"+strings.ToLower(rand.Text()[:16])+".raw"))
 	}
-	file, err := c.checkFile(e, vm)
+	file, err := c.checkFile(e, request.VM)
 	if err != nil {
 		return err
 	}
 	if err := c.Command.parsed().CheckFileOption(string(file)); err != nil {
 		return wrongValue{err}
 	}
-	// A disk that may be committed must outlast a job that cannot reach its node, or is killed.
-	request := nodeapi.Attach{VM: vm, File: string(file), UntilExit: true, KeepOnFailure: c.KeepOnFailure || len(commits) > 0, Pending: c.Resume, Commits: len(commits) > 0}
+	request.File, request.UntilExit, request.Pending = string(file), true, c.Resume
 	disk, err := c.attach(e, line, request)
 	if err != nil {
 		return err
@@ -96,14 +111,14 @@ func (c *runCommand) Run(e *env, line *kong.Context) error {
 		c.job(e, disk, file, commits).Abandon()
 		return err
 	}
-	return c.runJob(e, c.job(e, disk, file, commits))
+	return use(c.job(e, disk, file, commits))
 }
 
 // job describes the job that the flags ask for, on the disk that the node has given it.
-func (c *runCommand) job(e *env, disk nodeapi.Disk, file diskfile.Path, commits jobCommits) *job.Job {
+func (c *runCommand) job(e *env, disk nodeapi.Disk, file diskfile.Path, commits map[nodeapi.Outcome]job.Commit) *job.Job {
 	form := forms(disk, file)
 	j := &job.Job{
-		Node: c.node(), Log: e.log, Disk: disk, Command: c.Command.parsed(), Resumed: c.Resume, KeepOnFailure: c.KeepOnFailure, Commits: commits.forJob(e),
+		Node: c.node(), Log: e.log, Disk: disk, Command: c.Command.parsed(), Resumed: c.Resume, KeepOnFailure: c.KeepOnFailure, Commits: commits,
 		Timeout: c.Timeout,
 		Form:    func(format, disk string) string { return form[qualified(format, disk)] },
 	}
@@ -120,11 +135,13 @@ func (c *runCommand) job(e *env, disk nodeapi.Disk, file diskfile.Path, commits 
 
 // runJob runs the job to its end, and prints what became of it.
 func (c *runCommand) runJob(e *env, j *job.Job) error {
+	resumed := c.resumeIfSnapshot(e, j)
 	verdict, err := j.Run(e.ctx)
 	if err != nil {
 		j.Abandon()
 		return err
 	}
+	fromSnapshot := resumed()
 	code := verdict.Code
 	if verdict.Overruled != nil {
 		e.stderr.fail(verdict.Overruled)
@@ -145,7 +162,7 @@ func (c *runCommand) runJob(e *env, j *job.Job) error {
 	if ended.Committed != "" {
 		show = e.printChange
 	}
-	err = show(runResult{j.Disk.VM, code, verdict.TimedOut, verdict.Leftovers, ended.Trouble, ended.Disk, ended.Kept, ended.Committed}, func(io.Writer) {})
+	err = show(runResult{j.Disk.VM, code, verdict.TimedOut, verdict.Leftovers, ended.Trouble, ended.Disk, ended.Kept, ended.Committed, fromSnapshot}, func(io.Writer) {})
 	if code != 0 {
 		return exitStatus(code)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os/exec"
 	"sync"
 	"time"
 
@@ -26,6 +27,7 @@ type Job struct {
 	KeepOnFailure bool
 	Timeout       time.Duration // for the command; 0 is none
 	Commits       map[nodeapi.Outcome]Commit
+	Escort        Escort // nil unless the job makes or resumes a snapshot
 
 	trouble *troubleLog
 }
@@ -36,6 +38,15 @@ type Files interface {
 	Serve(ctx context.Context) (stop func(), err error)
 	// CheckWhole says why the disks may lack writes that were meant for their files.
 	CheckWhole() error
+}
+
+// An Escort acts on a job's guest while the command runs.
+type Escort interface {
+	// Begin may change the command, of whose arguments the first own are this job's.
+	Begin(cmd *exec.Cmd, own int) error
+	// Failed is closed once the job is in vain, and End then says why.
+	Failed() <-chan struct{}
+	End() error
 }
 
 func (j *Job) troubleLog() *troubleLog {
@@ -65,7 +76,21 @@ func (j *Job) Run(ctx context.Context) (verdict Verdict, err error) {
 	defer stopWatching()
 	running, stopReporting := context.WithCancel(context.Background())
 	defer stopReporting()
-	code, err := supervisor.Run(ctx, j.withDisk(ctx), supervisor.Hooks{
+	cmd := j.withDisk(ctx)
+	var inVain <-chan struct{}
+	if j.Escort != nil {
+		if err := j.Escort.Begin(cmd, j.Command.Own); err != nil {
+			return verdict, err
+		}
+		inVain = j.Escort.Failed()
+		defer func() {
+			if cause := j.Escort.End(); cause != nil {
+				verdict = Verdict{Overruled: cause}
+			}
+		}()
+	}
+	code, err := supervisor.Run(ctx, cmd, supervisor.Hooks{
+		GiveUp: inVain,
 		Started: func() {
 			if j.Resumed {
 				go j.reportStart(running)
@@ -85,6 +110,9 @@ func (j *Job) Run(ctx context.Context) (verdict Verdict, err error) {
 	}
 	return verdict, err
 }
+
+// CheckWhole says why the disk may lack writes, as far as Run has seen. The node may have forgotten that.
+func (j *Job) CheckWhole() error { return nodeapi.CheckWhole(j.troubleLog().told) }
 
 // reportFile tells the user why the disk may lack writes to its file. It also tells the node, which a later commit asks.
 func (j *Job) reportFile(ctx context.Context, cause error) {

@@ -18,6 +18,8 @@ type Patch struct {
 	Digest piece.Name       // the parent's
 	Kept   []index.Reusable // of the image, in order
 	Data   []index.Range    // to be read, in order and in whole blocks; the rest of the disk is zeros
+	// Release makes the image a release and not a commit, so its parent is chosen as any release's is.
+	Release bool
 
 	// Read is called concurrently.
 	Read func(p []byte, off int64) error

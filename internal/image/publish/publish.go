@@ -150,10 +150,12 @@ func (c Config) publishFinished(ctx context.Context, draft *draft) (store.Record
 		if err := c.Patch.checkParent(ctx, to); err != nil {
 			return store.Record{}, err
 		}
-		r.Parent, r.Commit = c.Patch.Digest, true
 		if len(c.Patch.Kept) > 0 {
 			to.ReadAhead(c.Patch.Digest)
 		}
+	}
+	if c.Patch != nil && !c.Patch.Release {
+		r.Parent, r.Commit = c.Patch.Digest, true
 	} else if c.Parent != "" && bound == nil { // a repeat keeps the parent that it has, which may be gone
 		parent, err := to.Image(ctx, c.Parent)
 		if err != nil {

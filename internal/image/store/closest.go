@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
 )
 
@@ -21,7 +22,8 @@ func (s *Store) Closest(ctx context.Context, r Record) piece.Name {
 
 // ClosestAmong guesses which of some releases, the oldest first, shares most bytes with r, which must be whole. It returns its digest,
 // or zero if none shares any, as far as samples tell. Of equals it takes the newest. A second name for the same bytes gets the first
-// one's parent, so that parents form no loop.
+// one's parent, so that parents form no loop. Releases with parts of the same names as r's come before all others, since a snapshot shares
+// most with the image that it booted, but is read as the last snapshot was.
 //
 // It makes the samples that the newest awaited releases lack, and leaves out any other release that KeepSamples has yet to reach.
 // It cannot fail: once ctx ends, it goes by the samples that it has.
@@ -41,16 +43,31 @@ func (s *Store) ClosestAmong(ctx context.Context, r Record, releases []Record, a
 		}
 	}
 	_ = group.Wait() // none fails
-	var closest piece.Name
-	var most float64
-	for i := len(releases) - 1; i >= 0; i-- {
-		if other := &releases[i]; other.Parent != r.Digest { // or r is a commit, and that is its child
-			if share := own.shareIn(s.samples.of(other.Digest), most); share > most {
-				closest, most = other.Digest, share
+	closest := func(fits func(Record) bool) (best piece.Name) {
+		var most float64
+		for i := len(releases) - 1; i >= 0; i-- {
+			if other := &releases[i]; other.Parent != r.Digest { // or r is a commit, and that is its child
+				if share := own.shareIn(s.samples.of(other.Digest), most); share > most && fits(*other) {
+					best, most = other.Digest, share
+				}
 			}
 		}
+		return best
 	}
-	return closest
+	parts := s.partNames(r)
+	if alike := closest(func(other Record) bool { return slices.Equal(s.partNames(other), parts) }); alike != (piece.Name{}) {
+		return alike
+	}
+	return closest(func(Record) bool { return true })
+}
+
+// partNames gives none for an image whose root page cannot be read.
+func (s *Store) partNames(r Record) (names []string) {
+	parts, _ := index.New(s, r.Digest, r.Size).Parts(context.Background(), piece.Need{}) // one page, which even a late guess can afford
+	for _, part := range parts {
+		names = append(names, part.Name)
+	}
+	return names
 }
 
 // shareIn estimates how much of the sample's image another one has, from 0 to 1. It gives up, with 0, once that cannot be above least.

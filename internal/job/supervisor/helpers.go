@@ -56,6 +56,7 @@ type keeperOrder struct {
 	Signals         signalSet // that Run has got
 	BystanderMissed signalSet // those of them that cannot have gone to the whole group
 	EndLeftovers    bool      // Run has seen what the command left behind
+	GiveUp          bool      // the command's time is up now
 }
 
 // report is a message to Run. The first says that the command has started, or why not, and the second how it ended.

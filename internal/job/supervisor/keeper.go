@@ -126,6 +126,9 @@ func (k *keeper) serve(deadline <-chan time.Time, busy func() bool) bool {
 				return false
 			}
 			k.mayEnd = k.mayEnd || order.EndLeftovers
+			if order.GiveUp && !k.timedOut {
+				k.endOverdue()
+			}
 			groupGot := k.claim(order.Signals) &^ order.BystanderMissed
 			for _, s := range passedOn {
 				if order.Signals.has(s) {

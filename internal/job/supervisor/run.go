@@ -23,6 +23,8 @@ type Hooks struct {
 	// TimedOut is called once a command that ran for longer than a Timeout above 0 has been ended. Run then returns 124.
 	Timeout  time.Duration
 	TimedOut func()
+	// GiveUp, once it is closed, has the command ended as if its time were up.
+	GiveUp <-chan struct{}
 	// Succeeded is called if the command exits with 0. What it has left behind runs on until the call returns, and leftovers lists that.
 	// pid was the command's, and still names any session that it began.
 	Succeeded func(pid int, leftovers func() []process.ID)
@@ -53,8 +55,11 @@ func Run(ctx context.Context, cmd *exec.Cmd, hooks Hooks) (code int, err error) 
 		received, echoes = received|news, echoes|news
 		signalOwnGroup(news)
 	}
-	for due := shelter.due(); ; {
+	for due, giveUp := shelter.due(), hooks.GiveUp; ; {
 		select {
+		case <-giveUp:
+			giveUp = nil
+			job.send(keeperOrder{GiveUp: true})
 		case first := <-signals:
 			time.Sleep(signalSpread)
 			batch := setOf(first.(syscall.Signal)) | collect(signals)

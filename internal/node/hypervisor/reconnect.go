@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,12 +20,7 @@ const (
 )
 
 var (
-	qemuName = lazy.Regexp(`^(qemu-system-\w+|qemu-kvm|kvm)$`)
-	// launchers run a program of this machine. After any other, such as docker, the name of a QEMU may stand for another release.
-	launchers   = []string{"chrt", "env", "ionice", "nice", "nohup", "numactl", "prlimit", "setpriv", "setsid", "stdbuf", "sudo", "taskset", "time", "timeout"}
-	versionLine = lazy.Regexp(`QEMU emulator version (\d+)\.(\d+)`)
-	// listedOption matches one option of a list, in which a doubled comma is text.
-	listedOption    = lazy.Regexp(`(?:[^,]|,,)+`)
+	versionLine     = lazy.Regexp(`QEMU emulator version (\d+)\.(\d+)`)
 	reconnectOption = lazy.Regexp(`^reconnect(-ms)?=(\d{1,9})$`)
 )
 
@@ -34,8 +28,8 @@ var (
 // Without that a guest hangs once its node restarts, and no one option suits all releases: 9.2 added reconnect-ms, and 10.2 removed
 // reconnect. A command that is not known to run QEMU is left as it is, and so is any command if there is an error.
 func WithReconnection(ctx context.Context, command []string, sockets ...string) ([]string, error) {
-	qemu := slices.IndexFunc(command, func(argument string) bool { return qemuName().MatchString(filepath.Base(argument)) })
-	if qemu < 0 || qemu > 0 && !slices.Contains(launchers, filepath.Base(command[0])) {
+	qemu, direct := FindQEMU(command)
+	if !direct {
 		return command, nil
 	}
 	isOurs := func(option string) bool {
@@ -43,7 +37,7 @@ func WithReconnection(ctx context.Context, command []string, sockets ...string) 
 	}
 	var chardevs []int
 	for i := qemu + 1; i < len(command); i++ {
-		if strings.TrimLeft(command[i-1], "-") == "chardev" && slices.ContainsFunc(listedOption().FindAllString(command[i], -1), isOurs) {
+		if strings.TrimLeft(command[i-1], "-") == "chardev" && slices.ContainsFunc(SplitOptions(command[i]), isOurs) {
 			chardevs = append(chardevs, i)
 		}
 	}
@@ -59,11 +53,6 @@ func WithReconnection(ctx context.Context, command []string, sockets ...string) 
 		command[i] = reconnecting(command[i], version)
 	}
 	return command, nil
-}
-
-// Daemonizes reports whether a command is a QEMU that exits as soon as a copy of it has started the guest.
-func Daemonizes(command []string) bool {
-	return qemuName().MatchString(filepath.Base(command[0])) && (slices.Contains(command, "-daemonize") || slices.Contains(command, "--daemonize"))
 }
 
 // versionOf returns a QEMU's major and minor number.
@@ -89,7 +78,7 @@ func versionOf(ctx context.Context, qemu string) ([]int, error) {
 func reconnecting(chardev string, version []int) string {
 	every := reconnectEvery
 	var options []string
-	for _, option := range listedOption().FindAllString(chardev, -1) {
+	for _, option := range SplitOptions(chardev) {
 		given := reconnectOption().FindStringSubmatch(option)
 		if given == nil {
 			options = append(options, option)

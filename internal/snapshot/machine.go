@@ -1,0 +1,329 @@
+package snapshot
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/platform/lazy"
+)
+
+// Disk is one of the job's disks. The first is the one that the snapshot's image holds.
+type Disk struct {
+	Name string // of a further disk
+	// Content says what a further disk held when it was made, in words that are the same for the same bytes.
+	Content string
+	Sockets []string // paths whose last names no other socket has
+	File    string   // an absolute path, if the disk is also a file
+}
+
+// isNamedIn reports whether a command may be meant for the disk.
+func (d Disk) isNamedIn(arguments []string) bool {
+	return slices.ContainsFunc(append([]string{d.File}, d.Sockets...), func(path string) bool { return nodeapi.NamesSocket(strings.Join(arguments, " "), path) })
+}
+
+// machine is all that a guest relies on, and that its memory and its devices' state do not hold.
+type machine struct {
+	Type        string `json:"type"`
+	Accelerator string `json:"accelerator"`
+	Memory      int64  `json:"memory"`
+	Processors  int    `json:"processors"`
+	Processor   string `json:"processor"`
+	// Features has the bits that are set in the registers of CPUID, by leaf, subleaf and register.
+	Features map[string]uint32 `json:"features"`
+	Devices  []string          `json:"devices"` // sorted
+	Kernel   string            `json:"kernel,omitempty"`
+	Initrd   string            `json:"initrd,omitempty"`
+	Append   string            `json:"append,omitempty"`
+}
+
+// differsFrom returns the first way in which a command's machine is not the saved one, or nil.
+func (m machine) differsFrom(saved machine) error {
+	for _, d := range []struct {
+		what        string
+		here, there any
+	}{
+		{"machine type", m.Type, saved.Type},
+		{"accelerator", m.Accelerator, saved.Accelerator},
+		{"number of processors", m.Processors, saved.Processors},
+		{"processor", m.Processor, saved.Processor},
+		{"-kernel", m.Kernel, saved.Kernel},
+		{"-initrd", m.Initrd, saved.Initrd},
+		{"-append", m.Append, saved.Append},
+	} {
+		if d.here != d.there {
+			return fmt.Errorf("its %s is %#v, and this command's is %#v", d.what, d.there, d.here)
+		}
+	}
+	for _, word := range slices.Sorted(slices.Values(slices.AppendSeq(slices.Collect(maps.Keys(m.Features)), maps.Keys(saved.Features)))) {
+		if here, there := m.Features[word], saved.Features[word]; here != there {
+			return fmt.Errorf("its processor has other features than this command's has on this host: CPUID %s was %#x, and is %#x", word, there, here)
+		}
+	}
+	var differences []string
+	if lacking := without(saved.Devices, m.Devices); len(lacking) > 0 {
+		differences = append(differences, "only the snapshot has "+strings.Join(lacking, " and "))
+	}
+	if extra := without(m.Devices, saved.Devices); len(extra) > 0 {
+		differences = append(differences, "only this command has "+strings.Join(extra, " and "))
+	}
+	if len(differences) > 0 {
+		return fmt.Errorf("the devices differ: %s", strings.Join(differences, "; "))
+	}
+	return nil
+}
+
+// without takes one item out of all for each of some.
+func without(all, some []string) []string {
+	all = slices.Clone(all)
+	for _, item := range some {
+		if i := slices.Index(all, item); i >= 0 {
+			all = slices.Delete(all, i, i+1)
+		}
+	}
+	return all
+}
+
+// A survey asks QEMU about its machine. After its first error, it does nothing more.
+type survey struct {
+	*guest
+	disks []Disk
+	parts string // the folder with the image's parts, or ""
+	err   error
+}
+
+func (s *survey) ask(command string, arguments object, result any) {
+	if s.err == nil {
+		s.err = s.monitor.call(command, arguments, result)
+	}
+}
+
+func (s *survey) refuse(format string, values ...any) {
+	s.err = cmp.Or(s.err, error(Refusal{fmt.Errorf(format, values...)}))
+}
+
+// property returns a string as it is, and any other value as JSON.
+func (s *survey) property(of, name string) string {
+	var value json.RawMessage
+	s.ask("qom-get", object{"path": of, "property": name}, &value)
+	text := string(value)
+	_ = json.Unmarshal(value, &text) // what is no string stays as it is
+	return text
+}
+
+type member struct{ Name, Type string }
+
+func (s *survey) members(of string) (members []member) {
+	s.ask("qom-list", object{"path": of}, &members)
+	return members
+}
+
+// machine also refuses a machine that has state which no snapshot holds.
+func (s *survey) machine() (machine, error) {
+	var kvm struct{ Enabled bool }
+	var memories []struct{ Size int64 }
+	var processors []struct {
+		Path string `json:"qom-path"`
+	}
+	s.ask("query-kvm", nil, &kvm)
+	s.ask("query-memdev", nil, &memories)
+	s.ask("query-cpus-fast", nil, &processors)
+	if len(memories) != 1 || len(processors) == 0 {
+		s.refuse("a snapshot holds one memory backend, and the machine has %d", len(memories))
+		return machine{}, s.err
+	}
+	first := processors[0].Path
+	m := machine{
+		Type: strings.TrimSuffix(s.property("/machine", "type"), "-machine"), Accelerator: map[bool]string{true: "kvm", false: "tcg"}[kvm.Enabled],
+		Memory: memories[0].Size, Processors: len(processors), Features: s.features(first), Devices: s.devices(),
+		Processor: s.property(first, "vendor") + " " + strings.TrimSuffix(s.property(first, "type"), "-x86_64-cpu"),
+		Kernel:    s.content(s.property("/machine", "kernel")), Initrd: s.content(s.property("/machine", "initrd")), Append: s.property("/machine", "append"),
+	}
+	return m, s.err
+}
+
+func (s *survey) features(processor string) map[string]uint32 {
+	var words []struct {
+		Leaf     uint32 `json:"cpuid-input-eax"`
+		Subleaf  uint32 `json:"cpuid-input-ecx"`
+		Register string `json:"cpuid-register"`
+		Features uint64
+	}
+	s.ask("qom-get", object{"path": processor, "property": "feature-words"}, &words)
+	features := map[string]uint32{}
+	for _, w := range words {
+		if w.Features != 0 {
+			features[fmt.Sprintf("%#x.%d.%s", w.Leaf, w.Subleaf, w.Register)] = uint32(w.Features)
+		}
+	}
+	return features
+}
+
+var (
+	// chosenDevice matches the devices that options such as -nic, -serial and -vga make. They lie among the board's own, which differ
+	// between releases of QEMU that can load each other's streams.
+	chosenDevice = lazy.Regexp(`^(isa-serial|virtio-|e1000|rtl8139|vmxnet|ne2k|pcnet|i825[56]|VGA|cirrus|qxl|vmware-svga)`)
+	// telling are the properties by which a guest tells like devices apart. It keeps the values that it has read.
+	telling = []string{"addr", "channel", "scsi-id", "lun", "unit", "port", "nr", "index", "mac", "serial"}
+)
+
+// devices describes each device that the command has chosen, with what its drive holds.
+func (s *survey) devices() (all []string) {
+	drives := s.drives()
+	for _, container := range []string{"/machine/peripheral", "/machine/peripheral-anon", "/machine/unattached"} {
+		for _, m := range s.members(container) {
+			device := container + "/" + m.Name
+			kind, isChild := strings.CutPrefix(m.Type, "child<")
+			if isChild && drives[device] == "" && !strings.HasPrefix(m.Name, prefix) && (container != "/machine/unattached" || chosenDevice().MatchString(kind)) {
+				all = append(all, s.describe(device))
+			}
+		}
+	}
+	for device, content := range drives {
+		all = append(all, s.describe(device)+" with "+content)
+	}
+	slices.Sort(all)
+	return all
+}
+
+var userDevice = lazy.Regexp(`^/machine/peripheral(-anon)?/[^/]+`)
+
+// describe says what a device is, and where the guest finds it. Its ID and its place in the command play no part.
+func (s *survey) describe(device string) string {
+	var details []string
+	for _, m := range s.members(device) {
+		if m.Name == "parent_bus" {
+			bus := s.property(device, m.Name)
+			if controller := userDevice().FindString(bus); controller != "" {
+				details = append(details, "on "+s.describe(controller))
+			} else if bus != "" {
+				details = append(details, "bus="+path.Base(bus))
+			}
+		} else if slices.Contains(telling, m.Name) && !strings.HasPrefix(m.Type, "child<") {
+			if value := s.property(device, m.Name); value != "" {
+				details = append(details, m.Name+"="+value)
+			}
+		}
+	}
+	slices.Sort(details)
+	return fmt.Sprintf("%s (%s)", s.property(device, "type"), strings.Join(details, " "))
+}
+
+// drive is what query-block says of one.
+type drive struct {
+	Name     string `json:"device"`
+	Device   string `json:"qdev"`
+	Inserted *struct {
+		File     string
+		ReadOnly bool   `json:"ro"`
+		Format   string `json:"drv"`
+		Backings int    `json:"backing_file_depth"`
+		Image    struct {
+			Size int64 `json:"virtual-size"`
+		}
+	}
+}
+
+// devicePath is that of the device which the user knows.
+func (d drive) devicePath() string {
+	if !strings.HasPrefix(d.Device, "/") {
+		return "/machine/peripheral/" + d.Device
+	}
+	return strings.TrimSuffix(d.Device, "/virtio-backend")
+}
+
+// diskOf returns the index of the job's disk that a drive's file is, or -1.
+func (s *survey) diskOf(d drive) int {
+	best, length := -1, 0
+	for i, disk := range s.disks {
+		if disk.File != "" && isSameFile(disk.File, s.resolve(d.Inserted.File)) {
+			return i
+		}
+		for _, socket := range disk.Sockets { // a further disk's name may contain the first's
+			if nodeapi.NamesSocket(d.Inserted.File, socket) && len(socket) > length {
+				best, length = i, len(socket)
+			}
+		}
+	}
+	return best
+}
+
+func isSameFile(a, b string) bool {
+	first, firstErr := os.Stat(a)
+	second, secondErr := os.Stat(b)
+	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
+}
+
+// loadedDrives lists the drives that the guest can read.
+func (s *survey) loadedDrives() (all []drive) {
+	s.ask("query-block", nil, &all)
+	return slices.DeleteFunc(all, func(d drive) bool { return d.Device == "" || d.Inserted == nil })
+}
+
+// drives says what each drive holds, by its device's path.
+func (s *survey) drives() map[string]string {
+	contents, hasDisk := map[string]string{}, false
+	for _, d := range s.loadedDrives() {
+		in, disk := d.Inserted, s.diskOf(d)
+		var content string
+		switch {
+		case strings.HasPrefix(d.Device, "/machine/system.flash"):
+			content = "firmware" // the stream has all of it, and QEMU writes that to the file
+		case in.Backings > 0, disk >= 0 && !slices.Contains([]string{"raw", "nbd", "file"}, in.Format):
+			s.refuse("the drive %s reads through a backing file or the format %s, so what it holds is out of sight: give QEMU the disk itself", cmp.Or(d.Name, d.Device), in.Format)
+		case disk == 0:
+			content, hasDisk = "the image's disk", true
+		case disk > 0:
+			content = s.disks[disk].Content
+		case !in.ReadOnly:
+			s.refuse("the guest may write to %s, which is no part of a snapshot: give that drive readonly=on, or leave it out", in.File)
+		default:
+			content = s.content(in.File)
+		}
+		contents[d.devicePath()] = fmt.Sprintf("%s, of %d bytes%s", content, in.Image.Size, map[bool]string{true: ", read-only"}[in.ReadOnly])
+	}
+	if !hasDisk {
+		s.refuse("none of the guest's devices has the job's disk")
+	}
+	return contents
+}
+
+// content names the bytes of one of QEMU's files. It guards against mistakes only, so a quick hash will do.
+func (s *survey) content(name string) string {
+	if name == "" || s.err != nil {
+		return ""
+	} else if s.parts != "" && filepath.Dir(name) == s.parts {
+		return "part:" + filepath.Base(name) // the image's digest covers it
+	}
+	sum, err := hashFile(s.resolve(name))
+	if err != nil {
+		s.refuse("the guest relies on a file that cannot be compared: %w", err)
+	}
+	return sum
+}
+
+func hashFile(name string) (string, error) {
+	if info, err := os.Stat(name); err != nil {
+		return "", err
+	} else if !info.Mode().IsRegular() {
+		return "", fmt.Errorf("%s is not a regular file", name)
+	}
+	file, err := os.Open(name)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	hash := xxh3.New()
+	_, err = io.CopyBuffer(hash, struct{ io.Reader }{file}, make([]byte, 256<<10))
+	return fmt.Sprintf("xxh3:%016x", hash.Sum64()), err
+}
