@@ -11,8 +11,9 @@ import (
 )
 
 type farmCommand struct {
-	Farm farmFlags `embed:""`
-	VM   string    `name:"vm" placeholder:"NAME" help:"Say where this VM's waiting went, instead."`
+	Farm  farmFlags `embed:""`
+	VM    string    `name:"vm" xor:"subject" placeholder:"NAME" help:"Say where this VM's waiting went, instead."`
+	Image string    `xor:"subject" env:"-" config:"table" placeholder:"NAME" help:"Show only the storms and boots of the image with this name or tag."`
 }
 
 // watch returns the fullest of the origins' views.
@@ -38,6 +39,9 @@ func (c *farmCommand) Run(e *env) error {
 	}
 	if ring, err := keys.Load(c.Farm.Key); err == nil && seen.Health.Key != (keys.Trust{}) && ring.Trust() != seen.Health.Key {
 		e.log.Warn("this command's key is at another step of the rotation than the origin's", "own", ring.Trust(), "origin", seen.Health.Key)
+	}
+	if c.Image != "" && !seen.OnlyImage(c.Image) {
+		return fmt.Errorf("no image has the name or tag %q", c.Image)
 	}
 	if c.VM == "" {
 		return e.print(seen, seen.WriteText)

@@ -77,6 +77,17 @@ func (c Command) namesOuterDisk() bool {
 
 func (c Command) hasPlaceholder() bool { return len(namesOfPlaceholders(c.Args, false)) > 0 }
 
+// innerPlaceholder matches a placeholder anywhere, but not a shell's ${uri}.
+var innerPlaceholder = lazy.Regexp(`(?:^|[^$])(\{(?:uri|drive|blockdev|vhost-user|file)(?::[-.\w]+)?\})`)
+
+// unexpanded returns what looks like a placeholder inside an argument, such as the script of sh -c, if the command has no real one.
+func (c Command) unexpanded() string {
+	if m := innerPlaceholder().FindStringSubmatch(strings.Join(c.Args[:c.Own], " ")); m != nil && !c.hasPlaceholder() {
+		return m[1]
+	}
+	return ""
+}
+
 // DiskNames lists the disks that the job's own placeholders stand for.
 func (c Command) DiskNames() []string { return namesOfPlaceholders(c.Args[:c.Own], false) }
 
@@ -172,6 +183,9 @@ func (j *Job) withDisk(ctx context.Context) *exec.Cmd {
 	disk, arguments := j.Disk, slices.Clone(j.Command.Args)
 	for i, argument := range arguments[:j.Command.Own] {
 		arguments[i] = expand(argument, j.form)
+	}
+	if text := j.Command.unexpanded(); text != "" {
+		j.Log.Warn(fmt.Sprintf("%s is left as it is, since it is inside an argument: a script finds it in $%s", text, variable(strings.Trim(text, "{}"))))
 	}
 	var sockets []string
 	for _, d := range disk.All() {

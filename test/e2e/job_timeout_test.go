@@ -29,9 +29,12 @@ func TestAJobThatRunsOutOfTimeHasAVerdictOfItsOwn(t *testing.T) {
 	o.startJob("--timeout 7d").exit(0)
 
 	own := o.command(t.Context(), "run rc --json --timeout 7d -- sh -c")
-	own.Args = append(own.Args, "exit 124")
+	own.Args = append(own.Args, ": {drive}; exit 124")
 	output, _ := own.CombinedOutput()
 	if strings.Contains(string(output), "timed") || own.ProcessState.ExitCode() != 124 {
 		t.Errorf("a command's own 124 gave %v: %s", own.ProcessState, output)
+	}
+	if !strings.Contains(string(output), "finds it in $SWARMBOOT_DRIVE") {
+		t.Errorf("a placeholder inside a script passed in silence: %s", output)
 	}
 }

@@ -58,6 +58,9 @@ type Boot struct {
 	stall  time.Duration // the longest for which the node was paused or down
 	attach time.Duration // how long its job waited for the disk
 
+	spent     originapi.Spent // see account
+	spentUpTo time.Duration
+
 	stopWatching func() // returns once watch has
 	release      func()
 }
@@ -128,7 +131,7 @@ func (h *Host) start(ctx context.Context, b *Boot, image originclient.Image, gue
 			}
 		}
 	}
-	b.base = &meteredBase{pauses: b.pauses, Disk: imagedisk.New(waitedFor{h.Images.source, h.Images.calm, use.Prefetch}, h.Images.decoded, use.Index, touched)}
+	b.base = &meteredBase{pauses: b.pauses, writes: &b.Meter.writes, Disk: imagedisk.New(waitedFor{h.Images.source, h.Images.calm, use.Prefetch}, h.Images.decoded, use.Index, touched)}
 	b.base.Guest.ID = guest
 	if b.disk.Name == "" {
 		b.base.Reach(record.PlacedParts())
@@ -145,7 +148,7 @@ func (h *Host) start(ctx context.Context, b *Boot, image originclient.Image, gue
 	} else {
 		b.goOn(b.folders.LoadBoot(record.Name, b.disk.Name))
 	}
-	b.sure = b.timer.Boot
+	b.sure, b.spentUpTo = b.timer.Boot, b.timer.Took
 	if start := b.timer; start.Phase != records.Over {
 		ctx, cancel := context.WithCancel(ctx)
 		done := make(chan struct{})
@@ -216,6 +219,7 @@ func (b *Boot) Advance(detaching bool) records.Boot {
 func (b *Boot) watch(ctx context.Context, saved records.Boot, quiet time.Duration) {
 	handed, retryAt, backoff := 0, time.Time{}, retry.Backoff{Pause: quiet, Max: 5 * time.Minute}
 	for retry.Sleep(ctx, quiet/5) {
+		b.sampleWaits()
 		now := b.Advance(false)
 		if now != saved {
 			if now.Took != saved.Took && b.disk.Name == "" {
@@ -256,6 +260,7 @@ func (b *Boot) Fill(out *originapi.VM) {
 	defer b.mu.Unlock()
 	out.Boot, out.Booting = b.timer.read(b.progress())
 	out.Copy, out.WaitNode, out.WaitAttach = b.timer.Copy, b.stall, b.attach
+	out.Spent = b.account(out)
 }
 
 // NoteReady records how long the job waited for its disk.

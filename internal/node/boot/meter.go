@@ -78,9 +78,10 @@ type Meter struct {
 	// OnTrouble hears of each failure before the guest does. It may be set only before the first request.
 	OnTrouble func(nodeapi.Trouble)
 
-	totals *Totals
-	writes writeWatch
-	damage atomic.Pointer[error] // in the overlay, that a read has met since the latest commit began
+	totals     *Totals
+	writes     writeWatch
+	processors *processorWait
+	damage     atomic.Pointer[error] // in the overlay, that a read has met since the latest commit began
 
 	mu            sync.Mutex
 	micros        *hdrhistogram.Histogram
@@ -117,7 +118,7 @@ func (m *Meter) ofTenant() tenantStats {
 }
 
 func newMeter(totals *Totals) *Meter {
-	return &Meter{totals: totals, micros: hdrhistogram.New(1, time.Hour.Microseconds(), 2)}
+	return &Meter{totals: totals, processors: newProcessorWait(), micros: hdrhistogram.New(1, time.Hour.Microseconds(), 2)}
 }
 
 // Damage returns the error of the latest read that met a damaged overlay since ForgetDamage, or nil.
@@ -247,6 +248,7 @@ func (m *Meter) Admit(admit func() (*clients.Pass, error)) (device.Pass, error) 
 	if err != nil {
 		return nil, err
 	}
+	m.processors.follow(pass.Process())
 	return meteredPass{pass, m}, nil
 }
 
@@ -310,6 +312,7 @@ func (m meteredPass) MayWrite() error {
 type meteredBase struct {
 	*imagedisk.Disk
 	pauses *health.Pauses
+	writes *writeWatch
 
 	mu      sync.Mutex
 	waiting underWay
@@ -352,6 +355,7 @@ func (m *meteredBase) ReadAt(ctx context.Context, p []byte, off int64) error {
 	defer m.mu.Unlock()
 	end := time.Now()
 	if m.waiting.end(start) {
+		m.writes.reads.Add(int64(end.Sub(later(start, m.waits.until))))
 		m.waits.add(start, end, [...]int64{m.Guest.WaitPeer.Load(), m.Guest.WaitOrigin.Load(), m.Guest.WaitDisk.Load()}, m.pauses)
 	}
 	if end.Sub(start) > stall {

@@ -3,6 +3,7 @@ package boot
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"swarmboot/internal/node/nodeapi"
@@ -14,15 +15,39 @@ type writeWatch struct {
 	mu      sync.Mutex
 	open    underWay
 	longest time.Duration // of those that have ended
+	// spent is the time with some write in progress. It leaves out that with a read of the image, for which a partial write waits.
+	spent     time.Duration
+	until     time.Time    // how far that goes
+	reads     atomic.Int64 // nanoseconds with some read of the image in progress
+	readsThen int64
 }
 
-func (w *writeWatch) begin() time.Time { return w.open.begin(&w.mu) }
+func (w *writeWatch) begin() time.Time {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now := time.Now()
+	if len(w.open) == 0 {
+		w.until, w.readsThen = now, w.reads.Load()
+	}
+	w.open = append(w.open, now)
+	return now
+}
 
 func (w *writeWatch) end(start time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.open.end(start)
-	w.longest = max(w.longest, time.Since(start))
+	now, reads := time.Now(), w.reads.Load()
+	if w.open.end(start) {
+		w.spent += max(0, now.Sub(w.until)-time.Duration(reads-w.readsThen))
+		w.until, w.readsThen = now, reads
+	}
+	w.longest = max(w.longest, now.Sub(start))
+}
+
+func (w *writeWatch) waited() time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.spent
 }
 
 func (w *writeWatch) forget() {

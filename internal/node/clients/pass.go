@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"swarmboot/internal/disk/device"
+	"swarmboot/internal/platform/process"
 )
 
 var errOtherWriter = errors.New("another process has written to this disk")
@@ -124,3 +125,6 @@ func (p *Pass) Leave(served bool) {
 	p.set.prune()
 	p.remark()
 }
+
+// Process returns the client that made the connection.
+func (p *Pass) Process() process.ID { return p.client.id }

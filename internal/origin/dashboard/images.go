@@ -112,10 +112,9 @@ func sumImages(listings []catalog.Listing, vms []*VM, warmth map[string]Warmth, 
 			}
 		}
 		image.Tally = tally(vms)
-		if l.Published.Before(wholeSince) {
-			image.Partial, image.Storms = true, storms(vms, wholeSince)
-		} else {
-			image.Release, image.Storms = releaseOf(l.Published, l.Publishing, vms), storms(vms, time.Time{})
+		image.Partial, image.Storms = l.Published.Before(wholeSince), append([]Storm{}, storms(l, vms, wholeSince)...)
+		if !image.Partial {
+			image.Release = releaseOf(l.Published, l.Publishing, vms)
 		}
 		images = append(images, image)
 	}
@@ -137,6 +136,7 @@ func (v *View) setOrigins(origins []Origin) {
 		if mismatch := origin.Key.Mismatch(v.Health.Key); origin.Up && mismatch != "" {
 			origins[i].Problems = append(slices.Clip(origin.Problems), mismatch)
 		}
+		origins[i].Slow = origin.Up && slices.ContainsFunc(v.Bottlenecks, func(b Bottleneck) bool { return b.Party == Origins && b.general() })
 		for _, name := range origin.Images {
 			holders[name] = append(holders[name], origin)
 		}

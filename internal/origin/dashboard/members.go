@@ -99,6 +99,8 @@ func (o Origin) State() string {
 		return strings.Join(append([]string{"no answer"}, own...), ": ")
 	case len(own) > 0:
 		return strings.Join(own, "; ")
+	case o.Slow:
+		return "slow: most boots wait for the origins"
 	case o.Lacking > o.Unfinished:
 		return fmt.Sprintf("copying %s, %v behind", english.Plural(o.Lacking-o.Unfinished, "image", ""), o.CopyLag.Round(time.Second))
 	case o.Unfinished > 0:

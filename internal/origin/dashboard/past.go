@@ -4,8 +4,9 @@ import "time"
 
 // Past is what an origin saves of the VMs that have ended, which their hosts will not report again.
 type Past struct {
-	Ended     []EndedVM `json:"ended"`              // oldest first
-	Forgotten time.Time `json:"forgotten,omitzero"` // see noteForgotten
+	Ended     []EndedVM     `json:"ended"`              // oldest first
+	Forgotten time.Time     `json:"forgotten,omitzero"` // see noteForgotten
+	Storms    []StormRecord `json:"storms,omitempty"`   // the latest first
 }
 
 // EndedVM is a VM, with what the watcher needs to place it in a storm.
@@ -19,7 +20,7 @@ type EndedVM struct {
 func (w *Watcher) Past() Past {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	past := Past{Forgotten: w.forgotten}
+	past := Past{Forgotten: w.forgotten, Storms: w.records}
 	for _, vm := range w.ended {
 		if !vm.recalled {
 			past.Ended = append(past.Ended, EndedVM{*vm, vm.began, vm.orphaned})
@@ -30,7 +31,7 @@ func (w *Watcher) Past() Past {
 
 // recallPast needs w.mu.
 func (w *Watcher) recallPast(past Past) {
-	w.forgotten = past.Forgotten
+	w.forgotten, w.records = past.Forgotten, past.Storms
 	for _, saved := range past.Ended {
 		vm := new(saved.VM)
 		vm.began, vm.orphaned = saved.Began, saved.Orphaned

@@ -25,6 +25,8 @@ type Release struct {
 	Idle       time.Duration `json:"idle_ns"`
 	Sites      []SiteWait    `json:"sites,omitempty"` // if any of the hosts names its site
 	Open       bool          `json:"open,omitempty"`  // a guest that starts now still counts
+	// Steady means that jobs have kept arriving, so only the first storm counts, or with none the first guests.
+	Steady bool `json:"steady,omitempty"`
 }
 
 // SiteWait is one site's part of a Release.
@@ -40,8 +42,12 @@ func releaseOf(published time.Time, publishing time.Duration, vms []*VM) *Releas
 		return nil
 	}
 	first, start := runs[0], published.Add(-publishing)
-	release := &Release{WholeWait: waitSince(start, first.vms), Publishing: publishing, Idle: max(0, first.began.Sub(published))}
-	release.Open = time.Since(start.Add(release.Wait)) < releaseGap
+	steady := first.arrivals() > longestStorm
+	if steady {
+		first = first.opening()
+	}
+	release := &Release{WholeWait: waitSince(start, first.vms), Publishing: publishing, Idle: max(0, first.began.Sub(published)), Steady: steady}
+	release.Open = !steady && time.Since(start.Add(release.Wait)) < releaseGap
 	bySite := map[string][]*VM{}
 	for _, vm := range first.vms {
 		bySite[vm.Site] = append(bySite[vm.Site], vm)
@@ -50,6 +56,19 @@ func releaseOf(published time.Time, publishing time.Duration, vms []*VM) *Releas
 		release.Sites = append(release.Sites, SiteWait{site, waitSince(start, bySite[site])})
 	}
 	return release
+}
+
+// opening is what counts toward the whole wait if jobs never stop arriving: the boots up to the end of the first storm, if that came soon,
+// and otherwise those that began with the very first.
+func (r run) opening() run {
+	until := r.began.Add(beat)
+	for _, part := range r.cutFlow() {
+		if !part.steady && part.began.Sub(r.began) < longestStorm {
+			until = part.began.Add(part.arrivals())
+			break
+		}
+	}
+	return run{began: r.began, vms: slices.DeleteFunc(slices.Clone(r.vms), func(vm *VM) bool { return vm.began > until.UnixNano() })}
 }
 
 // namedSites returns a map's sites in order, or none for a farm that has no sites.

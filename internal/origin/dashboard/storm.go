@@ -1,20 +1,17 @@
 package dashboard
 
 import (
-	"cmp"
 	"slices"
 	"time"
+
+	"swarmboot/internal/origin/catalog"
 )
 
-const (
-	// stormGap is the time with no boot of an image that parts two storms. It exceeds the second by which reports lag.
-	stormGap  = 3 * time.Second
-	maxStorms = 5
-)
+const maxStorms = 5
 
-// Storm is a run of one image's boots with no gap between them.
+// Storm is a run of one image's boots with no gap between them, or a period of a steady flow of them.
 type Storm struct {
-	Began time.Time `json:"began"`
+	Account
 	Tally
 }
 
@@ -92,44 +89,20 @@ func (t Tally) Median() string {
 
 // storms takes an image's VMs with the slowest boot first, and returns the latest storm first. VMs that never read make no storm.
 // Boots that ended before wholeSince may be missing.
-func storms(vms []*VM, wholeSince time.Time) []Storm {
-	all := []Storm{}
-	for _, run := range slices.Backward(runsOf(vms, stormGap)) {
-		if run.vms[0].Boot > 0 && len(all) < maxStorms {
-			storm := Storm{run.began, tally(run.vms)}
-			storm.Partial = run.began.Before(wholeSince.Add(stormGap))
-			all = append(all, storm)
+func storms(image catalog.Listing, vms []*VM, wholeSince time.Time) (all []Storm) {
+	whole := !image.Published.Before(wholeSince)
+	runs := slices.DeleteFunc(stormRuns(vms), func(r run) bool { return r.vms[0].Boot <= 0 })
+	first := slices.IndexFunc(runs, func(r run) bool { return !r.steady })
+	for i, run := range slices.Backward(runs) {
+		storm := Storm{Tally: tally(run.vms), Account: accountOf(image, run)}
+		storm.Partial = !whole && run.began.Before(wholeSince.Add(stormGap))
+		if whole && i == first && run.began.Sub(image.Published) < releaseGap {
+			storm.Split.Publish, storm.Time = image.Publishing, storm.Time+image.Publishing
 		}
+		all = append(all, storm)
 	}
 	return all
 }
 
-// run is some VMs whose boots follow each other with no gap.
-type run struct {
-	began time.Time
-	vms   []*VM
-}
-
-// runsOf parts VMs wherever none was booting for so long. It returns the earliest run first, and keeps the VMs' order in each.
-func runsOf(vms []*VM, gap time.Duration) []run {
-	type span struct{ from, to int64 }
-	spans := make([]span, len(vms))
-	for i, vm := range vms {
-		spans[i] = span{vm.began, vm.began + int64(vm.Boot+gap)}
-	}
-	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.from, b.from) })
-	var starts []int64
-	var runs []run
-	var end int64
-	for i, s := range spans {
-		if i == 0 || s.from > end {
-			starts, runs, end = append(starts, s.from), append(runs, run{began: time.Unix(0, s.from)}), s.to
-		}
-		end = max(end, s.to)
-	}
-	for _, vm := range vms {
-		next, _ := slices.BinarySearch(starts, vm.began+1)
-		runs[next-1].vms = append(runs[next-1].vms, vm)
-	}
-	return runs
-}
+// settled reports whether the storm's figures are whole, and its slowest boot was seen to finish.
+func (s Storm) settled() bool { return s.Booting == 0 && !s.Partial && !s.Unsettled }

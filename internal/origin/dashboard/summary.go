@@ -41,13 +41,8 @@ func (w *Watcher) View(query originapi.WatchQuery) View {
 	}
 	slices.SortFunc(v.Disks, byHost)
 	slices.SortFunc(v.Hosts, byPlace)
-	slices.SortFunc(vms, func(a, b *VM) int {
-		if a.Boot != b.Boot {
-			return cmp.Compare(b.Boot, a.Boot)
-		}
-		return cmp.Or(strings.Compare(a.Name, b.Name), strings.Compare(a.Host, b.Host))
-	})
-	v.Images = sumImages(listings, vms, warmth, v.wholeSince)
+	v.Images = sumImages(listings, slowestFirst(vms), warmth, v.wholeSince)
+	v.Storms, v.Bottlenecks = w.judgeStorms(listings, v.Images, v.wholeSince), v.bottlenecks(vms)
 	v.setOrigins(append([]Origin{v.Origin(w.source.Addr())}, others...))
 	var stranded []VM // listed after the others, so that a dead rack buries nothing
 	var ended []*VM
@@ -76,6 +71,17 @@ func (w *Watcher) View(query originapi.WatchQuery) View {
 	}
 	v.Named = latestFirst(v.Named)
 	return v
+}
+
+// slowestFirst sorts VMs in place.
+func slowestFirst(vms []*VM) []*VM {
+	slices.SortFunc(vms, func(a, b *VM) int {
+		if a.Boot != b.Boot {
+			return cmp.Compare(b.Boot, a.Boot)
+		}
+		return cmp.Or(strings.Compare(a.Name, b.Name), strings.Compare(a.Host, b.Host))
+	})
+	return vms
 }
 
 // snapshot returns a view with its hosts, VMs that will not change, and how warm each image is.

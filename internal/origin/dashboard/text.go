@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -17,6 +18,7 @@ import (
 func (f Farm) WriteText(w io.Writer) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	defer table.Flush()
+	f.writeStorms(table)
 	c := f.Counts
 	fmt.Fprintf(table, "hosts: %d up, %d of them slow, %d missing", c.Up, c.Slow, c.Missing)
 	if c.Unreachable > 0 {
@@ -72,11 +74,36 @@ func (f Farm) WriteText(w io.Writer) {
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", plain(vm.Name), plain(vm.Image), hostLabel(vm.Hostname, vm.Host), Clock(vm.Since()), plain(vm.Trouble()))
 	}
-	for i, image := range f.Images {
-		if i < RecentImages || image.Booting > 0 {
+	images := slices.Clone(f.Images) // those in use first, and then the newest
+	slices.SortStableFunc(images, func(a, b Image) int { return b.LastAttached.Compare(a.LastAttached) })
+	for i, image := range images {
+		if i < RecentImages || image.Booting > 0 || image.Name == f.Images[0].Name {
 			image.writeText(table, c.Up)
 		}
 	}
+}
+
+// writeStorms gives one line to each storm, and one to each bottleneck.
+func (v View) writeStorms(w io.Writer) {
+	if len(v.Storms) == 0 {
+		return
+	}
+	fmt.Fprintf(w, "BEGAN\tIMAGE\tGUESTS\tTIME\tUSUAL")
+	for _, party := range parties {
+		fmt.Fprintf(w, "\t%s", strings.ToUpper(string(party)))
+	}
+	fmt.Fprintln(w, "\tVERDICT")
+	for _, s := range v.Storms {
+		fmt.Fprintf(w, "%s %s\t%s\t%d\t%s\t%s", s.Kind(), Clock(s.Began), plain(s.Image), s.Guests, s.Length(), s.UsualLength())
+		for _, part := range s.Split.Parts() {
+			fmt.Fprintf(w, "\t%s", part.Share())
+		}
+		fmt.Fprintf(w, "\t%s\n", plain(s.Verdict()))
+	}
+	for _, bottleneck := range v.Bottlenecks {
+		fmt.Fprintf(w, "slow: %s\n", plain(bottleneck.String()))
+	}
+	fmt.Fprintln(w)
 }
 
 func (image Image) writeText(w io.Writer, hosts int) {
@@ -92,13 +119,15 @@ func (image Image) writeText(w io.Writer, hosts int) {
 		fmt.Fprintf(w, "  whole wait %s: %s\n", release.Length(), release.Parts())
 		if release.Open {
 			fmt.Fprintln(w, "    so far: a guest that starts now still counts")
+		} else if release.Steady {
+			fmt.Fprintf(w, "    of its first %s: jobs have kept arriving since\n", english.Plural(release.Guests, "guest", ""))
 		}
 		for _, site := range release.Sites {
 			fmt.Fprintf(w, "    at site %s %s: %s; median %s\n", plain(cmp.Or(site.Site, "-")), site.Length(), site.progress(), site.Median())
 		}
 	}
 	if len(image.Storms) > 1 {
-		fmt.Fprintf(w, "  latest storm, %s\n", image.Storms[0].summary())
+		fmt.Fprintf(w, "  latest %s, %s\n", image.Storms[0].Kind(), image.Storms[0].summary())
 	}
 	for i, vm := range image.Latest().Slowest {
 		if i == 0 {
@@ -108,7 +137,7 @@ func (image Image) writeText(w io.Writer, hosts int) {
 			Span(vm.WorstWait()), vm.SlowReads, plain(cmp.Or(vm.Trouble(), "-")))
 	}
 	for _, storm := range image.Storms[min(1, len(image.Storms)):] {
-		fmt.Fprintf(w, "  earlier storm, %s; slowest %s, %s\n", storm.summary(), storm.Slowest[0].BootTime(), plain(storm.Slowest[0].Name))
+		fmt.Fprintf(w, "  earlier %s, %s; slowest %s, %s\n", storm.Kind(), storm.summary(), storm.Slowest[0].BootTime(), plain(storm.Slowest[0].Name))
 	}
 }
 
@@ -143,6 +172,9 @@ func (vm VM) WriteText(w io.Writer) {
 	}
 	fmt.Fprintf(w, "VM %s on %s, image %s, attached %s\n", plain(vm.Name), plain(vm.Host), plain(vm.Image), vm.Since().Local().Format(time.DateTime))
 	fmt.Fprintf(w, "  boot    %s, %s\n", vm.BootTime(), vm.State())
+	if vm.Boot > 0 {
+		fmt.Fprintf(w, "  of it   %s\n", vm.split())
+	}
 	fmt.Fprintf(w, "  reads   %d: median %s, p99 %s, worst %s; %d over 2 s, %d failed, %d never answered\n",
 		vm.Reads, Span(vm.ReadP50), Span(vm.ReadP99), Span(vm.ReadMax), vm.SlowReads, vm.FailedReads, vm.UnansweredReads)
 	fmt.Fprintf(w, "  waited  %s for peers, %s for origins, %s for the local disk, %s for its node, %s in attach\n",

@@ -16,8 +16,10 @@ import (
 type View struct {
 	Taken       time.Time           `json:"taken"`
 	Started     time.Time           `json:"started"`
-	Served      pieceserver.Stats   `json:"served"` // by this origin alone
-	Health      Health              `json:"health"` // of this origin
+	Storms      []Storm             `json:"storms"`      // of all images, the latest first, at most maxHeadlines
+	Bottlenecks []Bottleneck        `json:"bottlenecks"` // of the last minute
+	Served      pieceserver.Stats   `json:"served"`      // by this origin alone
+	Health      Health              `json:"health"`      // of this origin
 	Origins     []Origin            `json:"origins"`
 	Counts      Counts              `json:"counts"`
 	Total       Sample              `json:"total"`
@@ -167,6 +169,8 @@ type Origin struct {
 	HostsUp int    `json:"hosts_up"`
 	// MayBeWitness marks a peer that does not answer, in a farm that has no log yet to say what it is.
 	MayBeWitness bool `json:"may_be_witness,omitempty"`
+	// Slow means that most of the last minute's boots were held up by the origins. Hosts do not say by which.
+	Slow bool `json:"slow,omitempty"`
 	pieceserver.Stats
 	Health
 }
@@ -205,6 +209,16 @@ func Merge(addrs []string, views map[string]View) (f Farm) {
 	f.Named = latestFirst(f.Named)
 	f.setOrigins(origins)
 	return f
+}
+
+// OnlyImage leaves out the other images, and their storms. It reports whether any has that name or tag.
+func (f *Farm) OnlyImage(name string) bool {
+	f.Images = slices.DeleteFunc(f.Images, func(image Image) bool { return image.Name != name && !slices.Contains(image.Tags, name) })
+	f.Storms = []Storm{}
+	for _, image := range f.Images {
+		f.Storms = append(f.Storms, slices.DeleteFunc(slices.Clone(image.Storms), func(s Storm) bool { return s.Time == 0 })...) // 0.6.0 gives no time
+	}
+	return len(f.Images) > 0
 }
 
 // withUnheard adds those of another origin's VMs that are wanted, and that their hosts will not report again.

@@ -70,6 +70,7 @@ func (vm *VM) update(now originapi.VM) (read bool) {
 		now.WaitDisk, now.WaitNode = now.WaitDisk+was.WaitDisk, max(now.WaitNode, was.WaitNode)
 		now.WaitAttach, now.WaitPaused = max(now.WaitAttach, was.WaitAttach), now.WaitPaused+was.WaitPaused
 		now.UnansweredReads, now.UnansweredFor = now.UnansweredReads+was.UnansweredReads, max(now.UnansweredFor, was.UnansweredFor)
+		now.Spent = now.Spent.Plus(was.Spent)
 		now.Failure = cmp.Or(now.Failure, was.Failure)
 		forgotten := now.Boot < was.Boot && !now.Copy
 		vm.Interrupted = was.Booting && forgotten && now.Reads == was.Reads
@@ -84,6 +85,9 @@ func (vm *VM) update(now originapi.VM) (read bool) {
 func (vm VM) inProgress() bool { return vm.Booting && !vm.Ended && !vm.HostMissing }
 
 func (vm *VM) bootEnd() time.Time { return time.Unix(0, vm.began).Add(vm.Boot) }
+
+// divides reports whether the VM's host divides boots, which 0.6.0 does not.
+func (vm *VM) divides() bool { return vm.Spent != originapi.Spent{} }
 
 func (vm *VM) heldUp() bool { return vm.WaitAttach > originapi.SlowRead }
 

@@ -44,6 +44,9 @@ type Watcher struct {
 	recalled  map[string]Memo // of the hosts that are not listed yet
 	ended     []*VM           // oldest first
 	forgotten time.Time       // see noteForgotten
+	records   []StormRecord   // the latest first; replaced, never changed
+	recorded  originapi.Reads // total.Reads when they were last brought up to date unasked
+	unsettled bool            // a storm was then still going on
 	dropped   LastTrouble     // of the hosts that are no longer listed
 	total     Sample          // since started
 	sampled   Sample          // total, as it was at the end of the last sample
@@ -80,8 +83,12 @@ func New(source Source) *Watcher {
 func (w *Watcher) Run(ctx context.Context) {
 	tick := time.NewTicker(Period)
 	defer tick.Stop()
+	record := time.NewTicker(recordPeriod)
+	defer record.Stop()
 	for {
 		select {
+		case <-record.C:
+			w.recordStorms()
 		case <-tick.C:
 			w.sample()
 		case <-ctx.Done():

@@ -233,6 +233,8 @@ type VM struct {
 	WaitPaused time.Duration `json:"wait_paused_ns,omitempty"`
 	// WaitAttach runs from Attached, when its job asked for the disk, until the disk was ready.
 	WaitAttach time.Duration `json:"wait_attach_ns,omitempty"`
+	// Spent covers only the boot, whereas the waits above go on after it. 0.6.0 leaves it out.
+	Spent Spent `json:"spent,omitzero"`
 	// Waiting counts the reads in progress, and WaitingFor is the age of the oldest.
 	Waiting      int           `json:"waiting,omitempty"`
 	WaitingFor   time.Duration `json:"waiting_ns,omitempty"`

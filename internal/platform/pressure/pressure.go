@@ -1,4 +1,4 @@
-// Package pressure measures how short of processors this process is. It reads the kernel's count of the time that the process's
+// Package pressure measures how short of processors this process is, or another. It reads the kernel's count of the time that the process's
 // own threads were ready to run but not running. So it holds under any affinity or quota, and no slow link or disk can move it.
 package pressure
 
@@ -100,14 +100,9 @@ func (g *gauge) read(now time.Duration) time.Duration {
 
 func (g *gauge) sample(now time.Duration) {
 	threads := g.threads()
+	ran, waited := growth(g.last, threads)
 	// Counting a hundredth of the time as work keeps one unlucky turn of an idle process from meaning much.
-	ran, waited := float64(now-g.sampledAt)/100+1, 0.0
-	for id, is := range threads {
-		if was := g.last[id]; is.RunningNanoseconds >= was.RunningNanoseconds && is.WaitingNanoseconds >= was.WaitingNanoseconds { // else its id was reused
-			ran += float64(is.RunningNanoseconds - was.RunningNanoseconds)
-			waited += float64(is.WaitingNanoseconds-was.WaitingNanoseconds) - float64(wakeUp)*float64(is.RunTimeslices-was.RunTimeslices)
-		}
-	}
+	ran += float64(now-g.sampledAt)/100 + 1
 	kept := math.Exp2(-float64(now-g.sampledAt) / float64(halfLife))
 	g.wait.Store(int64(kept*float64(g.wait.Load()) + (1-kept)*max(waited, 0)/ran*float64(time.Millisecond)))
 	busy := int64(math.Round(ran / float64(now-g.sampledAt+1)))
@@ -122,9 +117,22 @@ func (g *gauge) sample(now time.Duration) {
 	}
 }
 
+// growth returns for how many nanoseconds some threads ran and waited between two samples.
+func growth(before, after map[int]procfs.ProcSchedstat) (ran, waited float64) {
+	for id, is := range after {
+		if was := before[id]; is.RunningNanoseconds >= was.RunningNanoseconds && is.WaitingNanoseconds >= was.WaitingNanoseconds { // else its id was reused
+			ran += float64(is.RunningNanoseconds - was.RunningNanoseconds)
+			waited += float64(is.WaitingNanoseconds-was.WaitingNanoseconds) - float64(wakeUp)*float64(is.RunTimeslices-was.RunTimeslices)
+		}
+	}
+	return ran, waited
+}
+
 // Threads lists this process's threads, or none if the kernel does not say.
-func Threads() procfs.Procs {
-	tasks, err := procfs.NewFS("/proc/self/task")
+func Threads() procfs.Procs { return threadsOf("self") }
+
+func threadsOf(process string) procfs.Procs {
+	tasks, err := procfs.NewFS("/proc/" + process + "/task")
 	if err != nil {
 		return nil
 	}
@@ -132,9 +140,10 @@ func Threads() procfs.Procs {
 	return threads
 }
 
-// threadTimes leaves out what it cannot read, such as a thread that has just ended.
-func threadTimes() map[int]procfs.ProcSchedstat {
-	threads := Threads()
+func threadTimes() map[int]procfs.ProcSchedstat { return timesOf(Threads()) }
+
+// timesOf leaves out what it cannot read, such as a thread that has just ended.
+func timesOf(threads procfs.Procs) map[int]procfs.ProcSchedstat {
 	stats := make(map[int]procfs.ProcSchedstat, len(threads))
 	for _, thread := range threads {
 		if stat, err := thread.Schedstat(); err == nil {
