@@ -25,6 +25,7 @@ import (
 var (
 	binary   = flag.String("bin", "swarmboot", "the program")
 	hosts    = flag.Int("hosts", 5000, "how many stand-ins; each takes two descriptors")
+	guests   = flag.Int("guests", 2, "how many each stand-in reports")
 	departed = flag.Int("departed", 0, "how many hosts come and vanish beforehand")
 	silence  = flag.Duration("silence", 0, "the departed hosts are ephemeral, and are forgotten after this long")
 	restarts = flag.Int("restarts", 3, "how often both origins restart")
@@ -72,7 +73,7 @@ func run() {
 		return f.timed("revoke a --force") + f.timed("revoke b --force") + f.timed("revoke c --force")
 	})
 	f.phase("commands", func() string {
-		return f.timed("farm", "hosts", "hosts --image latest", "drain "+booted.addr, "rm old") + f.collect()
+		return f.timed("farm", "farm", "farm", "hosts", "hosts --image latest", "drain "+booted.addr, "rm old") + f.collect()
 	})
 	if *departed > 0 {
 		f.phase("forget", func() string { return f.timed("forget --missing-for 1s") + f.collect() })

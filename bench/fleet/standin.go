@@ -114,15 +114,17 @@ func (s *standIn) digests() []piece.Name {
 	return nil
 }
 
-// report has two guests whose figures keep changing, once the host has attached.
+// report has guests whose figures keep changing, once the host has attached.
 func (s *standIn) report() originapi.Report {
 	report := originapi.Report{Hostname: s.addr, Started: s.started, Revoked: s.ring.RevocationSum()}
 	if image := s.booting.Load(); image != nil {
-		reads := time.Since(s.started).Milliseconds()
+		boot := time.Since(s.started)
+		reads := boot.Milliseconds()
 		report.Busy, report.FromPeers, report.Reads.ByLatency[1] = true, reads<<10, 2*reads
-		for i := range 2 {
+		for i := range *guests {
 			report.VMs = append(report.VMs, originapi.VM{Name: fmt.Sprint("job", i, "-", s.addr), Image: image.Name, Tag: image.Tag,
-				Digest: image.Digest, Attached: s.started, Booting: true, Reads: reads})
+				Digest: image.Digest, Attached: s.started, Booting: true, Reads: reads, Boot: boot,
+				Spent: originapi.Spent{Origins: boot / 3, Peers: boot / 5, Disk: boot / 7, Processors: boot / 11}})
 		}
 	}
 	return report

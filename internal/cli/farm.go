@@ -24,6 +24,10 @@ func (f farmFlags) watch(e *env, query originapi.WatchQuery) (dashboard.Farm, er
 	}
 	defer client.Close()
 	views, silent := originclient.Watch[dashboard.View](e.ctx, client, query)
+	if len(views) == 0 && originclient.MayBeSlow(silent) {
+		e.log.Warn("no origin has answered in time, perhaps because their links are full, so waiting longer", "for", originclient.Patience, "err", silent)
+		views, silent = originclient.WatchPatiently[dashboard.View](e.ctx, client, query)
+	}
 	if len(views) == 0 {
 		return dashboard.Farm{}, silent
 	} else if silent != nil {

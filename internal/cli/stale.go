@@ -39,8 +39,8 @@ func (f staleFlag) resolve(e *env, client *originclient.Client, ref catalog.Ref)
 
 func warnUnconfirmed(e *env, image, tag string) {
 	if tag != "" {
-		e.log.Warn("the tag is unconfirmed: no origin could reach the log, so it may have moved", "tag", tag, "image", image)
+		e.log.Warn("the tag is unconfirmed: the origins are down, busy or short of a majority, so it is taken as it was last known", "tag", tag, "image", image)
 	} else {
-		e.log.Warn("the name is unconfirmed: no origin could reach the log, so it may have been removed", "image", image)
+		e.log.Warn("the name is unconfirmed: the origins are down, busy or short of a majority, so it is taken as it was last known", "image", image)
 	}
 }

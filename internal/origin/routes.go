@@ -24,7 +24,7 @@ func (o *Origin) routes() http.Handler {
 	}
 	always(originapi.PathRaft, o.serveRaft, keys.Origin)
 	always(originapi.PathIdentify, o.unlessHung(serve.Answer(o.identify)), everyone...)
-	always(originapi.PathWatch, serve.Answer(o.giveViewUnlessRestored), everyone...)
+	always(originapi.PathWatch, serve.Compressed(serve.Answer(o.giveViewUnlessRestored)), everyone...)
 	always(originapi.PathRevocations, serve.Answer(o.exchangeRevocations), everyone...)
 	always(originapi.PathCheckIn, o.asOrigin(o.unlessHung(o.fleet.CheckIn)), keys.Node)
 	member(originapi.PathConfirm, serve.Answer(o.confirmForPeer), keys.Origin)

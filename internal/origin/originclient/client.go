@@ -105,9 +105,13 @@ func (c *Client) dial(ctx context.Context, _, addr string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn := tls.Client(ownedConn{gate.Paced(raw), context.AfterFunc(c.life, func() { raw.Close() })}, c.transport.TLSClientConfig)
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
+	return c.secure(ctx, raw)
+}
+
+func (c *Client) secure(ctx context.Context, raw net.Conn) (net.Conn, error) {
+	conn := tls.Client(ownedConn{gate.Paced(raw), context.AfterFunc(c.life, func() { raw.Close() })}, c.transport.TLSClientConfig)
 	watch := c.ring.Watcher()
 	if err := conn.HandshakeContext(ctx); err != nil {
 		conn.Close()
@@ -191,7 +195,16 @@ func (c *Client) postJSON(ctx context.Context, origin, path string, request any)
 
 // call exchanges JSON with one origin.
 func call[Reply any](ctx context.Context, c *Client, origin, path string, request any) (reply Reply, err error) {
-	body, err := c.postJSON(ctx, origin, path, request)
+	encoded, err := json.Marshal(request)
+	if err != nil {
+		return reply, err
+	}
+	return exchange[Reply](ctx, c, origin, path, bytes.NewReader(encoded))
+}
+
+// exchange is call for a request that is JSON already.
+func exchange[Reply any](ctx context.Context, c *Client, origin, path string, request io.Reader) (reply Reply, err error) {
+	body, err := c.post(ctx, origin, path, request)
 	if err != nil {
 		return reply, err
 	}

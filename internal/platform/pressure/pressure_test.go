@@ -119,3 +119,27 @@ func BenchmarkSample(b *testing.B) {
 		b.ReportMetric(float64(len(threadTimes())), "threads")
 	}
 }
+
+func TestADelayAddsUpWaitsOnlyUntilThreadsFillTheTime(t *testing.T) {
+	type threads = map[int]procfs.ProcSchedstat
+	thread := func(ran, waited uint64) procfs.ProcSchedstat {
+		return procfs.ProcSchedstat{RunningNanoseconds: ran * 1e6, WaitingNanoseconds: waited * 1e6}
+	}
+	start := time.Now()
+	for name, c := range map[string]struct {
+		threads threads
+		since   time.Time
+		want    time.Duration
+	}{
+		"one thread":           {threads{1: thread(100, 700)}, start, 700 * time.Millisecond},
+		"threads in turn":      {threads{1: thread(100, 200), 2: thread(100, 300)}, start, 500 * time.Millisecond},
+		"threads side by side": {threads{1: thread(250, 750), 2: thread(250, 750)}, start, 750 * time.Millisecond},
+		"an older process":     {threads{1: thread(100, 700)}, time.Time{}, 0},
+		"an ended process":     {nil, start, 0},
+	} {
+		d := Delay{threads: func() threads { return c.threads }, at: c.since}
+		if first, second := d.Sample(start.Add(time.Second)), d.Sample(start.Add(2*time.Second)); first != c.want || second != 0 {
+			t.Errorf("%s: the delays are %v and %v, not %v and 0", name, first, second, c.want)
+		}
+	}
+}
