@@ -84,7 +84,7 @@ func (c *imagesCommand) check(e *env) error {
 func printImages(e *env, all originapi.Overview) error {
 	return e.print(all.Images, func(w io.Writer) {
 		table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-		fmt.Fprintln(table, "NAME\tDIGEST\tSIZE\tPUBLISHED\tORIGINS\tHOSTS\tTAGS\tSTAGE")
+		fmt.Fprintln(table, "NAME\tDIGEST\tSIZE\tPUBLISHED\tORIGINS\tHOSTS-USING\tTAGS\tSTAGE")
 		for _, l := range all.Images {
 			if l.Removed {
 				l.Tags = []string{"(removed)"}

@@ -29,7 +29,7 @@ func (c *statusCommand) Run(e *env) error {
 			fmt.Fprintf(table, "site\t%s\n", s.Site)
 		}
 		if s.Mbit > 0 {
-			fmt.Fprintf(table, "link\tmeasured at %d Mb/s, so it serves %.1f%% of its rack's pieces\n", s.Mbit, 100*s.Share)
+			fmt.Fprintf(table, "link\t%d Mb/s in the best of its last trials, which follow storms, so it serves %.1f%% of its rack's pieces\n", s.Mbit, 100*s.Share)
 		}
 		fmt.Fprintf(table, "key\t%s\n", s.Key)
 		if s.Drain != "" {
@@ -54,7 +54,7 @@ func (c *statusCommand) Run(e *env) error {
 				}
 			}
 		}
-		fmt.Fprintf(table, "members\t%d, with %s\n", s.Members, english.Plural(s.Links, "link", ""))
+		fmt.Fprintf(table, "hosts\t%d up, with %s\n", s.Members, english.Plural(s.Links, "link", ""))
 		fmt.Fprintf(table, "received\t%s from peers (%s from other racks), %s from origins\n",
 			binarySize(s.FromPeers), binarySize(s.FromOtherRacks), binarySize(s.FromOrigins))
 		fmt.Fprintf(table, "sent\t%s\n", binarySize(s.Sent))

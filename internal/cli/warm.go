@@ -26,7 +26,7 @@ type warmCommand struct {
 	Image string `arg:"" help:"NAME, NAME@DIGEST, or a tag."`
 	dataFlag
 	staleFlag
-	Wait      bool      `help:"Return only when this host holds it, or with --farm when they all do. It exits 75 if no host gets further for 10 minutes."`
+	Wait      bool      `help:"Return only when this host holds it, or with --farm when they all do. It takes no duration, and exits 75 if no host gets further for 10 minutes."`
 	WholeFarm bool      `name:"farm" help:"Warm every host, and have every rack hold the whole image."`
 	Farm      farmFlags `embed:""`
 }

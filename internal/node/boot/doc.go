@@ -16,6 +16,11 @@
 // While it waits, the VM's figures have it from the moment that it is late. A node that is paused cannot time the requests in its sockets
 // and rings, since neither says when a request came. So the pause is reported by itself, for each disk, and is added to no such read.
 //
+// # How a boot is divided
+//
+// A boot's report says how long it waited for the origins, peers, the host's disk, its processors and the node. The first three are times
+// with some request in progress. The wait for processors is the kernel's count for the clients' threads, read once a second during the boot.
+//
 // # Invariants
 //
 //   - Time in which the node was paused or down never counts as quiet.

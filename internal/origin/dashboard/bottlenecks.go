@@ -15,27 +15,28 @@ import (
 
 // Bottleneck is a party that has held up boots in the last minute.
 type Bottleneck struct {
-	Party Party `json:"party"`
-	Boots int   `json:"boots"`
-	Of    int   `json:"of"` // all the boots of that minute
-	// Worst has the hosts with the most such boots, at most maxNamedHosts of all the Hosts that had any.
-	Hosts int      `json:"hosts"`
-	Worst []string `json:"worst"`
+	Party   Party    `json:"party"`
+	Boots   int      `json:"boots"`
+	Of      int      `json:"of"` // all the boots of that minute
+	Hosts   int      `json:"hosts"`
+	OfHosts int      `json:"of_hosts"` // all that had a boot
+	Worst   []string `json:"worst"`    // the hosts with the most such boots, at most maxNamedHosts
 	// Rate is for the origins and the peers: the most bytes a second that all hosts got from them, over any five seconds of that minute.
 	Rate int64 `json:"rate,omitempty"`
 }
 
 // general tells a party's own trouble from that of a few hosts, whose slow links look like slow sources.
-func (b Bottleneck) general() bool { return 2*b.Boots > b.Of }
+func (b Bottleneck) general() bool { return 2*b.Hosts > b.OfHosts }
 
 // bottlenecks lists the worst first.
 func (v View) bottlenecks(vms []*VM) []Bottleneck {
 	since, recent, held := v.Taken.Add(-health.Memory), 0, map[Party]map[string]int{}
+	booting := map[string]bool{}
 	for _, vm := range vms {
 		if vm.Boot <= 0 || vm.bootEnd().Before(since) {
 			continue
 		}
-		recent++
+		recent, booting[vm.Host] = recent+1, true
 		if party := vm.split().holdUp(); party != "" {
 			if held[party] == nil {
 				held[party] = map[string]int{}
@@ -47,7 +48,8 @@ func (v View) bottlenecks(vms []*VM) []Bottleneck {
 	for _, party := range farmParties {
 		byHost := held[party]
 		hosts := slices.SortedFunc(maps.Keys(byHost), func(a, b string) int { return cmp.Or(cmp.Compare(byHost[b], byHost[a]), naturally(a, b)) })
-		b := Bottleneck{Party: party, Of: recent, Hosts: len(hosts), Worst: hosts[:min(len(hosts), maxNamedHosts)], Rate: v.peakRate(party)}
+		b := Bottleneck{Party: party, Of: recent, Hosts: len(hosts), OfHosts: len(booting),
+			Worst: hosts[:min(len(hosts), maxNamedHosts)], Rate: v.peakRate(party)}
 		for _, boots := range byHost {
 			b.Boots += boots
 		}

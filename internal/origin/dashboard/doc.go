@@ -19,6 +19,13 @@
 // An image's slowest boot is that of its latest storm, which ends after 3 s with no boot. Its whole wait runs from the start of its publish
 // to the end of the last of its first boots, which end after two minutes with no boot.
 //
+// # Why a storm took its time
+//
+// Boots that go on beginning for over 150 s are a flow, which is cut into its bursts and periods of two minutes: see runs.go. Each storm or
+// period has an [Account], which divides its slowest boot and its publish among the parties, and compares that with earlier ones. Those
+// are kept as a [StormRecord] each, since their VMs are soon forgotten. A [Bottleneck] is a party that has held up the last minute's boots.
+// Neither changes a host's state or an origin's problems, on which schedulers and alerts act. See journal/why-a-storm-is-slow.md.
+//
 // # What a VM waited for
 //
 // A VM's worst wait is its attach, or its longest read or stall, during its boot or after it. Its waiting is divided among these parties:

@@ -100,7 +100,7 @@ func (o Origin) State() string {
 	case len(own) > 0:
 		return strings.Join(own, "; ")
 	case o.Slow:
-		return "slow: most boots wait for the origins"
+		return "slow: boots on most hosts wait for the origins"
 	case o.Lacking > o.Unfinished:
 		return fmt.Sprintf("copying %s, %v behind", english.Plural(o.Lacking-o.Unfinished, "image", ""), o.CopyLag.Round(time.Second))
 	case o.Unfinished > 0:

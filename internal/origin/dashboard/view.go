@@ -169,7 +169,7 @@ type Origin struct {
 	HostsUp int    `json:"hosts_up"`
 	// MayBeWitness marks a peer that does not answer, in a farm that has no log yet to say what it is.
 	MayBeWitness bool `json:"may_be_witness,omitempty"`
-	// Slow means that most of the last minute's boots were held up by the origins. Hosts do not say by which.
+	// Slow means that in the last minute the origins have held up boots on most hosts. Hosts do not say by which.
 	Slow bool `json:"slow,omitempty"`
 	pieceserver.Stats
 	Health

@@ -193,7 +193,7 @@ func TestASteadyFlowIsNoStormAndLengthensNoWholeWait(t *testing.T) {
 			for _, storm := range f.view().Storms {
 				lines = append(lines, fmt.Sprint(storm.Kind(), " ", storm.Guests >= 400 && !storm.Steady, " ", storm.Verdict()))
 			}
-			f.expect("with a storm in it", lines, "[flow false ok storm true slow: origins]")
+			f.expect("with a storm in it", lines, "[flow false ok storm true slow: origins, only on host1:7401]")
 		})
 	}
 }

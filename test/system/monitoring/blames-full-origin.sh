@@ -13,5 +13,5 @@ on o tc qdisc add dev eth0 root tbf rate 2500kbit burst 32kb latency 400ms || br
 node_on h --background-rate 1KB/s
 wait_for "$SB" run rc1 --data h -- qemu-img compare -q -f raw -F raw '{uri}' rc1.raw
 blames rc1 5 origins
-grep -q '^10.9.0.1:7400 .* slow: most boots wait for the origins' said || wrong "the origin passes: $(cat said)"
+grep -q '^10.9.0.1:7400 .* slow: boots on most hosts wait' said || wrong "the origin passes: $(cat said)"
 right "farm blames the origins"
