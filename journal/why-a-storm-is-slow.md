@@ -34,6 +34,10 @@ have records of their own.
 A starved host does not become `slow`, and full origins have no *problem*. The manual's way to choose a host skips slow ones, and in a storm that would be
 all of them.
 
+The origins are called slow if they held up boots on most hosts, since one host's slow link looks the same to that host. Counting all the boots of the last
+minute was wrong twice: a healthy storm just before outvoted the slow one, and the minute's peak rate was 26 Mb/s for a link that was held to 5. Both now
+go only by the time of the boots that were held up.
+
 ## Flows
 
 A gap between boots cannot part the storms of a busy farm, which has none, and it makes a storm of each job on a quiet one. So whatever goes on

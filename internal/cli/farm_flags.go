@@ -18,7 +18,7 @@ type farmFlags struct {
 // key returns the key and the role in which to use it: as, or whichever the key has if as is empty.
 func (f farmFlags) key(as keys.Role) (*keys.Ring, keys.Role, error) {
 	if len(f.Origins) == 0 {
-		return nil, "", wrongValue{errors.New("name the origins with --origins")}
+		return nil, "", wrongValue{errors.New("name the origins with --origins, SWARMBOOT_ORIGINS or the config file")}
 	}
 	ring, err := keys.Load(f.Key)
 	if err != nil {

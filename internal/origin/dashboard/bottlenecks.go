@@ -19,9 +19,9 @@ type Bottleneck struct {
 	Boots   int      `json:"boots"`
 	Of      int      `json:"of"` // all the boots of that minute
 	Hosts   int      `json:"hosts"`
-	OfHosts int      `json:"of_hosts"` // all that had a boot
+	OfHosts int      `json:"of_hosts"` // all that had a boot at the same time as those
 	Worst   []string `json:"worst"`    // the hosts with the most such boots, at most maxNamedHosts
-	// Rate is for the origins and the peers: the most bytes a second that all hosts got from them, over any five seconds of that minute.
+	// Rate is for the origins and the peers: the bytes a second that all hosts got from them during those boots.
 	Rate int64 `json:"rate,omitempty"`
 }
 
@@ -30,48 +30,51 @@ func (b Bottleneck) general() bool { return 2*b.Hosts > b.OfHosts }
 
 // bottlenecks lists the worst first.
 func (v View) bottlenecks(vms []*VM) []Bottleneck {
-	since, recent, held := v.Taken.Add(-health.Memory), 0, map[Party]map[string]int{}
-	booting := map[string]bool{}
+	var recent []*VM
+	held := map[Party][]*VM{}
 	for _, vm := range vms {
-		if vm.Boot <= 0 || vm.bootEnd().Before(since) {
-			continue
-		}
-		recent, booting[vm.Host] = recent+1, true
-		if party := vm.split().holdUp(); party != "" {
-			if held[party] == nil {
-				held[party] = map[string]int{}
-			}
-			held[party][vm.Host]++
+		if vm.Boot > 0 && v.Taken.Sub(vm.bootEnd()) <= health.Memory {
+			party := vm.split().holdUp()
+			recent, held[party] = append(recent, vm), append(held[party], vm)
 		}
 	}
 	all := []Bottleneck{}
 	for _, party := range farmParties {
-		byHost := held[party]
-		hosts := slices.SortedFunc(maps.Keys(byHost), func(a, b string) int { return cmp.Or(cmp.Compare(byHost[b], byHost[a]), naturally(a, b)) })
-		b := Bottleneck{Party: party, Of: recent, Hosts: len(hosts), OfHosts: len(booting),
-			Worst: hosts[:min(len(hosts), maxNamedHosts)], Rate: v.peakRate(party)}
-		for _, boots := range byHost {
-			b.Boots += boots
-		}
-		if b.Boots > 0 {
-			all = append(all, b)
+		if len(held[party]) > 0 {
+			all = append(all, v.bottleneck(party, held[party], recent))
 		}
 	}
 	slices.SortStableFunc(all, func(a, b Bottleneck) int { return cmp.Compare(b.Boots, a.Boots) })
 	return all
 }
 
-func (v View) peakRate(party Party) (peak int64) {
-	const window = 5 // samples, since a host's reports do not fall evenly into them
-	samples := v.Samples[max(0, len(v.Samples)-int(health.Memory/Period)):]
-	for i := range samples {
-		var sum Sample
-		for _, sample := range samples[max(0, i+1-window) : i+1] {
-			sum = sum.Plus(1, sample)
-		}
-		peak = max(peak, map[Party]int64{Origins: sum.FromOrigins, Peers: sum.FromPeers}[party])
+func (v View) bottleneck(party Party, held, recent []*VM) Bottleneck {
+	from, to, boots, booting := held[0].began, held[0].began, map[string]int{}, map[string]bool{}
+	for _, vm := range held {
+		from, to = min(from, vm.began), max(to, vm.bootEnd().UnixNano())
+		boots[vm.Host]++
 	}
-	return peak / int64(window*Period/time.Second)
+	for _, vm := range recent {
+		if vm.began <= to && vm.bootEnd().UnixNano() >= from {
+			booting[vm.Host] = true
+		}
+	}
+	hosts := slices.SortedFunc(maps.Keys(boots), func(a, b string) int { return cmp.Or(cmp.Compare(boots[b], boots[a]), naturally(a, b)) })
+	traffic := v.meanBetween(time.Unix(0, from), time.Unix(0, to))
+	return Bottleneck{Party: party, Boots: len(held), Of: len(recent), Hosts: len(hosts), OfHosts: len(booting), Worst: hosts[:min(len(hosts), maxNamedHosts)],
+		Rate: map[Party]int64{Origins: traffic.FromOrigins, Peers: traffic.FromPeers}[party]}
+}
+
+// meanBetween returns the bytes that hosts received in an average second between two times. Reports lag by a sample.
+func (v View) meanBetween(from, to time.Time) Sample {
+	var sum Sample
+	var count int64
+	for i, sample := range v.Samples {
+		if began := v.Taken.Add(-time.Duration(len(v.Samples)-i) * Period); began.After(from) && !began.After(to) {
+			sum, count = sum.Plus(1, sample), count+1
+		}
+	}
+	return Sample{FromPeers: sum.FromPeers / max(1, count), FromOrigins: sum.FromOrigins / max(1, count)}
 }
 
 var holdUps = map[Party]string{
@@ -82,7 +85,7 @@ var holdUps = map[Party]string{
 func (b Bottleneck) String() string {
 	text := fmt.Sprintf("%d of the last minute's %s waited mostly for %s", b.Boots, english.Plural(b.Of, "boot", ""), holdUps[b.Party])
 	if b.Rate > 0 {
-		text += fmt.Sprintf(", which sent up to %.1f Mb/s in all", float64(b.Rate)*8/1e6)
+		text += fmt.Sprintf(", which sent %.1f Mb/s meanwhile", float64(b.Rate)*8/1e6)
 	}
 	text += "; on " + strings.Join(b.Worst, ", ")
 	if more := b.Hosts - len(b.Worst); more > 0 {

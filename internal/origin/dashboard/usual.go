@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/platform/keys"
@@ -37,10 +38,18 @@ func (w *Watcher) recordStorms() {
 	news := w.total.Reads != w.recorded || w.unsettled
 	w.recorded = w.total.Reads
 	w.mu.Unlock()
-	if news {
-		v, vms, _ := w.snapshot(originapi.WatchQuery{}, keys.Trust{})
-		w.record(sumImages(w.source.Images(), slowestFirst(vms), nil, v.wholeSince), v.wholeSince)
+	if !news {
+		return
 	}
+	v, vms, _ := w.snapshot(originapi.WatchQuery{}, keys.Trust{})
+	booted := map[store.Record]bool{} // a record needs no more of an image, and the catalogue may have 250,000
+	var listings []catalog.Listing
+	for _, vm := range vms {
+		if image := (store.Record{Name: vm.Image, Digest: vm.Digest}); !booted[image] {
+			booted[image], listings = true, append(listings, catalog.Listing{Record: image})
+		}
+	}
+	w.record(sumImages(listings, slowestFirst(vms), nil, v.wholeSince), v.wholeSince)
 }
 
 // record replaces the records of the storms whose VMs are all known, since later boots may have joined or parted them.
