@@ -177,8 +177,8 @@ func TestASteadyFlowIsNoStormAndLengthensNoWholeWait(t *testing.T) {
 			time.Sleep(Period)
 			f.flow(rate, 5*time.Minute, random)
 			view := f.view()
-			f.expect("the lines", []any{len(view.Storms), view.Storms[0].Kind(), f.headline()[strings.Index(f.headline(), "500"):]},
-				"[1 flow 500 ms 500 ms - - - - - - 100% ok]")
+			f.expect("the lines", []any{len(view.Storms), view.Storms[0].Kind(), strings.Fields(f.headline())[2:]},
+				"[1 flow [500 ms 500 ms - - - - - - 100% ok]]")
 			if release := view.Images[0].Release; !release.Steady || release.Open || release.Wait > release.Idle+8*time.Second {
 				t.Errorf("at %v a second, the whole wait is %v: %s", rate, release.Wait, release.Parts())
 			}

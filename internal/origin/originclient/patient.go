@@ -28,7 +28,7 @@ const (
 
 // MayBeSlow reports whether some origin, of those whose errors are joined, was silent and did not refuse the connection.
 func MayBeSlow(err error) bool {
-	if joined, ok := err.(interface{ Unwrap() []error }); ok { //nolint:errorlint // each origin's error is judged by itself
+	if joined, ok := err.(interface{ Unwrap() []error }); ok {
 		return slices.ContainsFunc(joined.Unwrap(), MayBeSlow)
 	}
 	return errors.Is(err, ErrSilent) && (errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded) ||
