@@ -21,6 +21,7 @@ func NewBell(handle func(*Worker)) (*Bell, error) {
 		return nil, err
 	}
 	b := &Bell{source}
+	source.armed.Store(true)
 	_ = b.control(unix.EPOLL_CTL_MOD, own) // cannot fail while both are open
 	return b, nil
 }

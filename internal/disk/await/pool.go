@@ -201,7 +201,7 @@ func (p *pool) take(event unix.EpollEvent) *Source {
 	defer p.mu.Unlock()
 	p.waiting--
 	s := p.sources[event.Fd]
-	if event.Events == 0 || s == nil || !s.claim() {
+	if event.Events == 0 || s == nil || !s.armed.Swap(s.always) {
 		return nil
 	}
 	p.moved = true

@@ -16,10 +16,8 @@ type Source struct {
 	clients  int   // 1 if it brings requests
 	id       int32 // unlike fd, it is not soon reused, so a late event finds nobody
 	handle   func(w *Worker, events uint32)
-	state    atomic.Int32 // orders what precedes Arm before the handler, which Go's memory model would not infer from epoll
-	arming   sync.Mutex   // keeps epoll in step with edges
-	edges    bool         // the handler's: epoll reports each arrival without being armed again
-	always   bool         // it belongs to a Bell, and needs no Arm
+	armed    atomic.Bool // orders what precedes Arm before the handler, which Go's memory model would not infer from epoll
+	always   bool        // it belongs to a Bell, and needs no Arm
 	handling sync.WaitGroup
 	stopping sync.Once
 }
@@ -45,7 +43,7 @@ func start(s *Source) (*Source, error) {
 		_ = unix.Close(s.fd)
 		return nil, err
 	}
-	if err := s.control(unix.EPOLL_CTL_ADD, unix.EPOLLONESHOT); err != nil {
+	if err := s.control(unix.EPOLL_CTL_ADD, 0); err != nil {
 		s.Close()
 		return nil, os.NewSyscallError("epoll_ctl", err)
 	}
@@ -66,45 +64,12 @@ func (s *Source) join() (err error) {
 
 // Arm has the handler called once, when the descriptor has one of the epoll events or has hung up. It replaces an earlier Arm that is still unanswered.
 func (s *Source) Arm(events uint32) {
-	s.arm(events | unix.EPOLLONESHOT)
-}
-
-// The states of a source.
-const (
-	owned  = iota // by a handler
-	armed         // the next event calls the handler
-	missed        // an event came while it was owned
-)
-
-// AwaitNext is Arm for input, for a handler that has read all that there was and expects no more until it has answered.
-// While that holds it makes no system call. The handler may then be called with nothing to read.
-func (s *Source) AwaitNext() {
-	switch {
-	case !s.edges:
-		s.arm(unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET)
-	case !s.state.CompareAndSwap(owned, armed):
-		s.Arm(unix.EPOLLIN | unix.EPOLLRDHUP)
-	}
-}
-
-func (s *Source) arm(events uint32) {
-	s.arming.Lock()
-	defer s.arming.Unlock()
-	s.edges = events&unix.EPOLLET != 0
-	s.state.Store(armed)
+	s.armed.Store(true)
 	_ = s.control(unix.EPOLL_CTL_MOD, events) // cannot fail while both are open
 }
 
-// claim takes an event, and reports whether the handler is due. It needs the pool's lock.
-func (s *Source) claim() bool {
-	if s.always {
-		return true
-	}
-	return !s.state.CompareAndSwap(owned, missed) && s.state.CompareAndSwap(armed, owned)
-}
-
 func (s *Source) control(op int, events uint32) error {
-	return unix.EpollCtl(s.pool.epoll, op, s.fd, &unix.EpollEvent{Events: events, Fd: s.id})
+	return unix.EpollCtl(s.pool.epoll, op, s.fd, &unix.EpollEvent{Events: events | unix.EPOLLONESHOT, Fd: s.id})
 }
 
 // Stop waits for the handlers that are running. No other starts.

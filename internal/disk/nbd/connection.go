@@ -3,12 +3,10 @@ package nbd
 import (
 	"bufio"
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"sync"
-	"syscall"
 
 	"swarmboot/internal/disk/await"
 	"swarmboot/internal/disk/device"
@@ -85,11 +83,6 @@ func (c *connection) Close() {
 func (c *connection) read() {
 	for {
 		r, err := c.nextRequest()
-		if errors.Is(err, syscall.EAGAIN) {
-			c.socket.awaitInput()
-			return
-		}
-		c.socket.requests++
 		if err == nil && r.command != cmdDisconnect {
 			var relieved bool
 			relieved, err = c.dispatch(r)

@@ -32,12 +32,10 @@ type socket struct {
 
 	read, hungUp func()
 
-	reader                 *await.Worker // the reader's
-	hungry                 bool          // the reader's: it waits for readable
-	drained, ending, fresh bool
-	requests               int
-	readable               chan struct{}
-	maybeWritable          chan struct{}
+	reader        *await.Worker // the reader's
+	hungry        bool          // the reader's: it waits for readable
+	readable      chan struct{}
+	maybeWritable chan struct{}
 }
 
 // newSocket duplicates peer, which the caller must close and not use again.
@@ -89,22 +87,14 @@ func (s *socket) start(read, hungUp func()) {
 }
 
 // awaitInput ends the caller's time as the reader. It must not touch the reader's state afterwards.
-func (s *socket) awaitInput() {
-	if s.drained && !s.ending && s.requests == 1 {
-		s.input.AwaitNext()
-	} else {
-		s.input.Arm(unix.EPOLLIN | unix.EPOLLRDHUP)
-	}
-}
+func (s *socket) awaitInput() { s.input.Arm(unix.EPOLLIN) }
 
-func (s *socket) onInput(worker *await.Worker, events uint32) {
-	s.ending = s.ending || events != unix.EPOLLIN
+func (s *socket) onInput(worker *await.Worker, _ uint32) {
 	if s.hungry {
 		s.readable <- struct{}{}
 		return
 	}
 	s.reader = worker
-	s.requests, s.fresh = 0, true
 	s.read()
 }
 
@@ -125,8 +115,6 @@ func (s *socket) onOutput(_ *await.Worker, events uint32) {
 func (s *socket) Read(p []byte) (int, error) {
 	for {
 		switch n, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(s.fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), 0, 0, 0); {
-		case errno == unix.EAGAIN && s.fresh:
-			return 0, errno
 		case errno == unix.EAGAIN:
 			s.awaitRest()
 		case errno != 0:
@@ -134,7 +122,6 @@ func (s *socket) Read(p []byte) (int, error) {
 		case n == 0:
 			return 0, io.EOF
 		default:
-			s.drained, s.fresh = int(n) < len(p), false
 			return int(n), nil
 		}
 	}
