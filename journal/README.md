@@ -302,6 +302,7 @@ Entries from before 0.7.0 name scripts in `test/known`. Those are now in `test/s
 |---|---|---|
 | [monitoring](monitoring.md) | Metrics are written without a library, and the origin renders the live page. | Yes. |
 | [honest-figures](honest-figures.md) | Figures count what has not finished, and a boot ends at a lull. | Yes. [live-page](live-page.md) adds that a job's end ends its boot. |
+| [why-a-storm-is-slow](why-a-storm-is-slow.md) | A storm's time is divided among the publish, the farm's parts and the guest, and blamed on the part that has grown. A flow of jobs is no storm. | Yes. |
 | [blame](blame.md) | A wait counts against the attach, the node, the origins, the peers or the disk, and a storm that is known in part says so. | Yes. |
 | [unanswered-reads](unanswered-reads.md) | A read counts whether or not it is answered, and a pause of the node is reported by itself. | Yes. |
 | [live-page](live-page.md) | An image's boots are shown storm by storm, and trouble outlasts a restart. | Yes. |

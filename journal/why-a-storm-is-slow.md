@@ -52,6 +52,17 @@ makes one with no limit but a minute, and asks for gzip, to save round trips. It
 ping. It then answered within 31 s. The price is that `farm` takes a minute longer to fail if every origin is paused or cut off. Origins that refuse
 the connection still fail it at once.
 
+## What it costs
+
+A sample of a process with eight threads takes 76 µs (`BenchmarkDelay`), so 64 booting guests of 20 threads should take about a hundredth of a core. The
+change to a read was not timed, since it adds only that one addition. With 1,000 stand-in hosts and 16,000 booting guests, on four cores of a crowded
+machine, the builds took turns. The old origin was sent the new field too, so the larger reports are not in the difference.
+
+| | `farm`, s | An origin's CPU-s in 8 s of storm |
+|---|---|---|
+| 3aaf686b | 0.11, 0.07, 0.10; 0.09, 0.14, 0.11 | 4.15; 4.33 |
+| 2bf03903 | 0.07, 0.06, 0.07; 0.08, 0.06, 0.10 | 3.85; 4.27 |
+
 ## `run --timeout`
 
 The keeper times the command, because only it knows whether the command has ended. A timer in `run` could fail a job that had passed a moment before.

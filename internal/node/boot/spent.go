@@ -73,7 +73,7 @@ func (w *processorWait) duringBoot() time.Duration {
 	return w.tillLast
 }
 
-// sampleWaits keeps the account up to date even while no origin asks for a report. It costs about 15 µs for each thread of a booting guest.
+// sampleWaits keeps the account up to date even while no origin asks for a report. It costs about 10 µs for each thread of a booting guest.
 func (b *Boot) sampleWaits() {
 	if b.disk.Name != "" {
 		return

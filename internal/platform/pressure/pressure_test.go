@@ -1,6 +1,7 @@
 package pressure
 
 import (
+	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -142,4 +143,13 @@ func TestADelayAddsUpWaitsOnlyUntilThreadsFillTheTime(t *testing.T) {
 			t.Errorf("%s: the delays are %v and %v, not %v and 0", name, first, second, c.want)
 		}
 	}
+}
+
+// BenchmarkDelay is what a node spends each second on a booting guest.
+func BenchmarkDelay(b *testing.B) {
+	d := DelayOf(os.Getpid(), time.Now())
+	for b.Loop() {
+		d.Sample(time.Now())
+	}
+	b.ReportMetric(float64(len(d.last)), "threads")
 }
