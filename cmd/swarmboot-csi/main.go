@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -11,6 +12,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"swarmboot/internal/kube"
+	"swarmboot/internal/kube/inpod"
 )
 
 // version is set by the linker for a release.
@@ -43,12 +45,32 @@ type holdCommand struct{ folders }
 
 func (c *holdCommand) Run(ctx context.Context) error { return kube.Hold(ctx, c.config()) }
 
+type runCommand struct {
+	Boot    bool     `help:"Boot the disk, even if the image is a snapshot."`
+	Volume  string   `arg:"" type:"path" help:"Where the pod has mounted a writable volume."`
+	Command []string `arg:"" help:"The command, after --, with placeholders such as {drive}."`
+}
+
+// refused is the exit code if no guest has run, as it is for a wrong command of swarmboot run.
+const refused = 2
+
+func (c *runCommand) Run(ctx context.Context) error {
+	code, err := inpod.Job{Volume: c.Volume, Args: c.Command, Boot: c.Boot, Log: slog.Default()}.Run(ctx)
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "swarmboot-csi:", err)
+		code = refused
+	}
+	os.Exit(code)
+	return nil
+}
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM, syscall.SIGINT)
 	defer stop()
 	var grammar struct {
 		Driver  driverCommand    `cmd:"" help:"Give this host's pods their volumes."`
 		Hold    holdCommand      `cmd:"" help:"Keep the volumes' files alive while the node and the driver restart together."`
+		Run     runCommand       `cmd:"" help:"In a pod, run QEMU on a volume, and resume it if the image is a snapshot."`
 		Version kong.VersionFlag `help:"Print the version."`
 	}
 	line := kong.Parse(&grammar, kong.Description("Swarmboot's volume driver for Kubernetes."), kong.Vars{"version": version}, kong.BindFor(ctx))

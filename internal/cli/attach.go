@@ -193,12 +193,9 @@ func qualified(word, disk string) string {
 
 // forms returns the ways to name each of a VM's disks, by the value of --format, qualified.
 func forms(disk nodeapi.Disk, file diskfile.Path) map[string]string {
-	all, exports := map[string]string{}, disk.Exports()
+	all, texts := map[string]string{}, disk.TextForms()
 	for i, d := range disk.All() {
-		export := exports[i]
-		for format, form := range map[string]string{
-			"uri": d.URI, "qemu": export.QEMU(), "libvirt": export.Libvirt(), "blockdev": export.NamedBlockdev(), "vhost-user": d.VhostUser,
-		} {
+		for format, form := range texts[i] {
 			all[qualified(format, d.Name)] = form
 		}
 		if file != "" {

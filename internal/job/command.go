@@ -178,8 +178,8 @@ func (j *Job) form(format, name string) string {
 	return j.Form(format, name)
 }
 
-// withDisk gives the job its disk, in its arguments and in its environment.
-func (j *Job) withDisk(ctx context.Context) *exec.Cmd {
+// Cmd returns the command with its disk, in its arguments and in its environment.
+func (j *Job) Cmd(ctx context.Context) *exec.Cmd {
 	disk, arguments := j.Disk, slices.Clone(j.Command.Args)
 	for i, argument := range arguments[:j.Command.Own] {
 		arguments[i] = expand(argument, j.form)

@@ -76,7 +76,7 @@ func (j *Job) Run(ctx context.Context) (verdict Verdict, err error) {
 	defer stopWatching()
 	running, stopReporting := context.WithCancel(context.Background())
 	defer stopReporting()
-	cmd := j.withDisk(ctx)
+	cmd := j.Cmd(ctx)
 	var inVain <-chan struct{}
 	if j.Escort != nil {
 		if err := j.Escort.Begin(cmd, j.Command.Own); err != nil {

@@ -345,7 +345,7 @@ func TestADiskTellsItsPodWhetherItIsUnwritten(t *testing.T) {
 	disk := must.Get(v.dial())
 	must.Pass(t, disk.Zero(0, 4096), disk.Close())
 	for range 2 {
-		if _, err := nbd.Dial(t.Context(), uri); err == nil || !strings.Contains(err.Error(), "no export is named") {
+		if _, err := nbd.Dial(t.Context(), uri); !errors.Is(err, nbd.ErrNoExport) {
 			t.Errorf("asking a written disk whether it is unwritten gave %v", err)
 		}
 		h.killNode()

@@ -33,6 +33,9 @@ func Dial(ctx context.Context, uri string) (*Client, error) {
 	return newClient(conn, offered), nil
 }
 
+// ErrNoExport means that the server has answered, and has no export of that name.
+var ErrNoExport = errors.New("the export was refused")
+
 // offer is a server's description of an export.
 type offer struct {
 	size  int64
@@ -58,6 +61,8 @@ func chooseExport(server io.ReadWriter, export string) (offer, error) {
 		switch {
 		case err != nil:
 			return offer{}, err
+		case kind == repErrUnknown:
+			return offer{}, fmt.Errorf("%w: %q", ErrNoExport, body)
 		case kind&repError != 0:
 			return offer{}, fmt.Errorf("export %q was refused with error %d: %q", export, kind&^repError, body)
 		case kind == repInfo && len(body) == 12 && be.Uint16(body) == infoExport && be.Uint64(body[2:]) <= math.MaxInt64:

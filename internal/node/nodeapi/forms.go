@@ -41,6 +41,17 @@ func (d Disk) Exports() (exports []hypervisor.Export) {
 // Export describes the first of them.
 func (d Disk) Export() hypervisor.Export { return d.Exports()[0] }
 
+// TextForms returns the ways to name each disk to a program, by the value of `attach --format`, in the order of All.
+func (d Disk) TextForms() (forms []map[string]string) {
+	disks := d.All()
+	for i, e := range d.Exports() {
+		forms = append(forms, map[string]string{
+			"uri": disks[i].URI, "qemu": e.QEMU(), "libvirt": e.Libvirt(), "blockdev": e.NamedBlockdev(), "vhost-user": disks[i].VhostUser,
+		})
+	}
+	return forms
+}
+
 // WithForms adds the descriptions.
 func (d Disk) WithForms() Attached {
 	formsOf := func(e hypervisor.Export) Forms { return Forms{e.QEMU(), e.Libvirt(), e.Blockdev(), e.Device()} }
