@@ -3,23 +3,50 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize/english"
 
+	"swarmboot/internal/cli/config"
 	"swarmboot/internal/origin/offline"
+	"swarmboot/internal/origin/offsite"
 	"swarmboot/internal/origin/originapi"
+	"swarmboot/internal/platform/bucket"
 )
 
 type backupCommand struct {
 	Store string `placeholder:"DIR" help:"The store to copy. Its origin may be running (default: the store that origin would use)."`
-	Out   string `required:"" placeholder:"DIR" help:"The folder to make. It must not exist. To restore it, start an origin on a copy of it."`
+	Out   string `required:"" placeholder:"DIR" bucket:"" help:"The folder to make, which must not exist, or s3://BUCKET/PREFIX. The AWS_ variables give a bucket's server and credentials."`
 	Reuse string `placeholder:"DIR" help:"An earlier backup on the same file system. What it already has is hard-linked and not copied, and either backup can be deleted alone."`
 	Key   string `placeholder:"FILE" help:"Any key of the farm, with which to ask the members what the copy must have. A lone origin's store needs none (default: the key that origin would use)."`
 
+	Bucket bucketFlags `embed:""`
+
 	Unconfirmed bool `env:"-" config:"table" help:"Copy the store as it is, without asking the farm, as when all members are stopped. The copy may then lack changes."`
+}
+
+// bucketFlags are those of backup and of origin.
+type bucketFlags struct {
+	KeepBackups config.Age `default:"14d" placeholder:"AGE" help:"How long a backup stays in the bucket once a later one is there, at least 2d (default: ${default})."`
+}
+
+func (f bucketFlags) options() (offsite.Options, error) {
+	if time.Duration(f.KeepBackups) < offsite.MinKeep {
+		return offsite.Options{}, wrongValue{errors.New("--keep-backups must be at least 2d, since a backup that is under way relies on the one before it")}
+	}
+	return offsite.Options{Keep: time.Duration(f.KeepBackups)}, nil
+}
+
+func openBucket(flag, address string) (*bucket.Folder, error) {
+	folder, err := bucket.Open(address)
+	if err != nil {
+		return nil, wrongValue{fmt.Errorf("%s: %w", flag, err)}
+	}
+	return folder, nil
 }
 
 func (c *backupCommand) askFarm(ctx context.Context, members []string) (originapi.Moment, error) {
@@ -43,15 +70,47 @@ func (c *backupCommand) Run(e *env, line *kong.Context) error {
 	if c.Unconfirmed {
 		ask = nil
 	}
+	if bucket.IsAddress(c.Out) {
+		return c.toBucket(e, line, ask)
+	} else if err := config.RefuseTyped(line, "is only for a bucket, since a backup to a folder deletes no other", "keep-backups"); err != nil {
+		return wrongValue{err}
+	}
 	done, err := offline.BackUp(e.ctx, c.Store, c.Out, c.Reuse, ask)
 	if err != nil {
 		return err
 	}
+	return printBackup(e, done, done)
+}
+
+func (c *backupCommand) toBucket(e *env, line *kong.Context, ask offline.AskFarm) error {
+	if err := config.RefuseTyped(line, "is only for a folder: a backup to a bucket reuses the last one there by itself", "reuse"); err != nil {
+		return wrongValue{err}
+	}
+	options, err := c.Bucket.options()
+	if err != nil {
+		return err
+	}
+	folder, err := openBucket("--out", c.Out)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	options.Ask = ask
+	done, err := offsite.BackUp(e.ctx, c.Store, folder, options)
+	if err != nil {
+		return err
+	} else if done.Unpruned != nil {
+		e.log.Warn("cannot delete earlier backups", "err", done.Unpruned)
+	}
+	return printBackup(e, done.BackedUp, done)
+}
+
+func printBackup(e *env, done offline.BackedUp, asJSON any) error {
 	warnOfExcused(e, done.Excused)
 	for _, folder := range done.Kept {
 		e.log.Warn("an earlier attempt has images or changes that the store now lacks, so it stays", "folder", folder)
 	}
-	return e.print(done, func(w io.Writer) {
+	return e.print(asJSON, func(w io.Writer) {
 		fmt.Fprintf(w, "%s has %s, checked: copied %s, reused %s\n", done.Out, english.Plural(done.Images, "image", ""), binarySize(done.Copied), binarySize(done.Reused))
 	})
 }

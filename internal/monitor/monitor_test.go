@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
@@ -49,6 +50,7 @@ type emptyOrigin struct{}
 
 func (emptyOrigin) View(originapi.WatchQuery) dashboard.View { return dashboard.View{} }
 func (emptyOrigin) Ready() error                             { return nil }
+func (emptyOrigin) BackupLag() (time.Duration, bool)         { return 0, true }
 
 type witness struct{ emptyOrigin }
 

@@ -14,6 +14,7 @@ import (
 type Watched interface {
 	View(originapi.WatchQuery) dashboard.View
 	Ready() error
+	BackupLag() (lag time.Duration, keepsBackup bool)
 }
 
 // Origin describes an origin, and the farm as it sees it.
@@ -23,6 +24,9 @@ func Origin(o Watched, version string) Daemon {
 		metrics: func(_ context.Context, m *metrics) error {
 			m.gauge("origin_info", "The origin's version.", 1, label("version", version))
 			originMetrics(m, o.View(originapi.WatchQuery{}))
+			if lag, keepsBackup := o.BackupLag(); keepsBackup {
+				m.gauge("origin_backup_lag_seconds", "For how long the backup in its bucket has lacked a change.", lag.Seconds())
+			}
 			return nil
 		},
 		ready: func(context.Context) error { return o.Ready() },

@@ -117,7 +117,7 @@ func (o *Origin) Health() dashboard.Health {
 	h := dashboard.Health{Key: o.peers.ring.Trust(), FreeBytes: free, StoreBytes: o.condition.storeBytes.Load()}
 	for _, err := range []error{problem, o.replica.ReadProblem(), o.condition.wrongKey.Err(), o.estranged(),
 		status.Problem, cmp.Or(o.restoreProblem(), o.catalog.CheckHistory()), o.lostLogProblem(), o.replica.StrandedProblem(),
-		o.peers.ring.Problem(), o.keyBook.problem(), o.farm.alone.outdated.Err()} {
+		o.peers.ring.Problem(), o.keyBook.problem(), o.farm.alone.outdated.Err(), o.backupProblem()} {
 		if err != nil && !slices.Contains(h.Problems, err.Error()) {
 			h.Problems = append(h.Problems, err.Error())
 		}

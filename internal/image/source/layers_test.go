@@ -200,7 +200,7 @@ func TestTheOnlyDiskInAnArchiveIsPublished(t *testing.T) {
 }
 
 func TestAnUnsupportedAddressIsRefusedWithItsCause(t *testing.T) {
-	for scheme, want := range map[string]string{"docker": "write oci://", "s3": "aws s3 presign", "file": "give the file's path", "ftp": "does not support ftp://"} {
+	for scheme, want := range map[string]string{"docker": "write oci://", "s3a": "write s3://", "gs": "a signed one", "file": "give the file's path", "ftp": "does not support ftp://"} {
 		mustFail(t, Request{Path: scheme + "://me:secret@127.0.0.1:1/disk?secret", SHA256: new(piece.Name)}, want)
 	}
 }

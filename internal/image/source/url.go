@@ -11,6 +11,7 @@ import (
 	"oras.land/oras-go/v2/registry"
 
 	"swarmboot/internal/image/source/remote"
+	"swarmboot/internal/platform/bucket"
 	"swarmboot/internal/platform/lazy"
 )
 
@@ -44,16 +45,20 @@ func (in *Input) openAddress(ctx context.Context) (*layer, error) {
 	switch strings.ToLower(scheme) {
 	case "https", "http":
 		return in.openDownload(ctx)
+	case "s3":
+		return in.openObject(ctx)
 	case "oci":
 		return in.openRegistry(ctx, rest)
 	case "docker", "oras", "registry":
 		advice = "for a disk in a container registry, write oci:// instead"
-	case "s3", "s3a", "gs", "az", "abfs", "abfss", "wasbs", "swift":
-		advice = "give the object's https address, or a signed one such as `aws s3 presign` makes"
+	case "s3a", "s3n":
+		advice = "write s3:// instead"
+	case "gs", "az", "abfs", "abfss", "wasbs", "swift":
+		advice = "give the object's https address, or a signed one"
 	case "file":
 		advice = "give the file's path"
 	default:
-		advice = "it reads https://, http:// and oci://, so copy the image to a file, or pipe it into `swarmboot publish -`"
+		advice = "it reads https://, http://, s3:// and oci://, so copy the image to a file, or pipe it into `swarmboot publish -`"
 	}
 	return nil, fmt.Errorf("publish does not support %.20s:// addresses: %s", scheme, advice)
 }
@@ -68,10 +73,29 @@ func (in *Input) openDownload(ctx context.Context) (*layer, error) {
 		return nil, errors.New("the image's address is not a valid URL")
 	}
 	in.Name = WithoutSecrets((&url.URL{Scheme: address.Scheme, Host: address.Host, Path: address.Path}).String())
+	return in.openResource(ctx, remote.NewResource(address, in.config.checksum() != nil, in.tellOfDownload()), address.Path)
+}
+
+func (in *Input) openObject(ctx context.Context) (*layer, error) {
+	object, err := bucket.Parse(in.config.Path)
+	if err != nil {
+		return nil, err
+	}
+	in.Name = WithoutSecrets(object.String())
+	if object.Key == "" || strings.HasSuffix(object.Key, "/") {
+		return nil, fmt.Errorf("%s is not an object: give s3://BUCKET/KEY with the image's whole key", in.Name)
+	}
+	from, err := remote.NewObject(object, in.config.checksum() != nil, in.tellOfDownload())
+	if err != nil {
+		return nil, err
+	}
+	return in.openResource(ctx, from, object.Key)
+}
+
+func (in *Input) openResource(ctx context.Context, from *remote.Resource, fileName string) (*layer, error) {
 	sum := in.config.checksum()
-	from := remote.NewResource(address, sum != nil, in.tellOfDownload())
 	in.files = append(in.files, from)
-	l := &layer{name: in.Name, fileName: address.Path, stream: in.provenDownload(ctx, from, sum)}
+	l := &layer{name: in.Name, fileName: fileName, stream: in.provenDownload(ctx, from, sum)}
 	if err := in.look(ctx, l); err != nil {
 		return nil, err
 	}

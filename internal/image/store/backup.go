@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"io"
@@ -16,6 +17,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
+	"swarmboot/internal/image/piece"
 	"swarmboot/internal/platform/vfs"
 )
 
@@ -33,7 +35,8 @@ const (
 type Backup struct {
 	from, to *Store // neither reads the packs' tables
 	reuse    []string
-	linked   sync.Map // the sizes of the packs that are shared with those, by name
+	remote   Remote   // nil if the packs stay in the folder
+	linked   sync.Map // for each pack that is shared with those, or is on the remote, the bytes that it adds to Reused
 
 	Copied, Reused atomic.Int64 // bytes
 }
@@ -43,6 +46,37 @@ func NewBackup(from, to string, reuse ...string) *Backup {
 	b := &Backup{from: &Store{fs: inheriting{vfs.OS}, dir: from}, to: &Store{fs: inheriting{vfs.OS}, dir: to}, reuse: reuse}
 	b.from.content.path = b.from.path(packsDir)
 	return b
+}
+
+// A Remote keeps a backup's packs on another machine. The backup's folder has an empty file of the same length for each.
+type Remote interface {
+	// FS is the machine's file system, except that it opens the remote's pack in place of such a file.
+	vfs.FS
+	// Reuse puts a pack of an earlier backup in this one, if the remote has it.
+	Reuse(pack string, size int64) bool
+	// Add puts a file in the backup, in place of any copy of that pack. It reports whether it had to send it.
+	Add(ctx context.Context, pack string, file *os.File) (sent bool, _ error)
+	// Vouches reports whether a recent check has read a pack, and this one need not.
+	Vouches(pack string) bool
+}
+
+// NewRemoteBackup prepares to copy a store's packs to a remote, and the rest to a scratch folder, in which nothing is synced.
+func NewRemoteBackup(from, scratch string, remote Remote) *Backup {
+	b := NewBackup(from, scratch)
+	b.remote, b.to.fs = remote, remote
+	return b
+}
+
+// OpenCopy opens the store that Take has made.
+func (b *Backup) OpenCopy() (*Store, error) {
+	if b.remote == nil {
+		return Open(vfs.OS, b.to.dir)
+	}
+	s, err := Open(b.remote, b.to.dir)
+	if err == nil {
+		s.vouched = b.remote.Vouches
+	}
+	return s, err
 }
 
 // Take durably copies the packs, the records and the tombstones. It calls copyCatalog after it has read the records and tombstones,
@@ -102,7 +136,7 @@ func (b *Backup) matchPacks(ctx context.Context) error {
 		case isHad || !strings.HasSuffix(name, packSuffix):
 			return nil
 		}
-		return b.addPack(name)
+		return b.addPack(ctx, name)
 	})
 }
 
@@ -114,19 +148,76 @@ func (b *Backup) addRuns(ctx context.Context) {
 		return
 	}
 	_ = inParallel(ctx, names, func(name string) error {
-		if _, err := b.addFile(tableDir, name); err != nil {
+		if b.remote != nil { // only the check needs it
+			return b.lendRun(name)
+		} else if _, err := b.addFile(tableDir, name); err != nil {
 			_ = os.Remove(b.to.path(tableDir, name))
 		}
 		return nil
 	})
 }
 
-func (b *Backup) addPack(name string) error {
+func (b *Backup) lendRun(name string) error {
+	original, err := filepath.Abs(b.from.path(tableDir, name))
+	if err != nil {
+		return err
+	}
+	return os.Symlink(original, b.to.path(tableDir, name))
+}
+
+func (b *Backup) addPack(ctx context.Context, name string) error {
+	if b.remote != nil {
+		if original, err := os.Stat(b.from.path(packsDir, name)); err == nil && b.remote.Reuse(name, original.Size()) {
+			b.Reused.Add(original.Size())
+			b.linked.Store(name, original.Size())
+			return b.leaveEmpty(name, original.Size())
+		}
+		return b.copyPack(ctx, name)
+	}
 	linked, err := b.addFile(packsDir, name)
 	if linked != nil {
 		b.linked.Store(name, linked.Size())
 	}
 	return err
+}
+
+// copyPack sends a remote's pack from a copy, since gc may empty the original meanwhile, and that may have bad sectors.
+func (b *Backup) copyPack(ctx context.Context, name string) error {
+	if err := b.copyFile(packsDir, name); err != nil || b.remote == nil {
+		return err
+	}
+	file, err := os.Open(b.to.path(packsDir, name))
+	if errors.Is(err, fs.ErrNotExist) { // as the original is
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	size, err := file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	sent, err := b.remote.Add(ctx, name, file)
+	if err != nil {
+		return err
+	}
+	reused := size
+	if sent {
+		reused = 0
+	}
+	b.Copied.Add(size - reused)
+	b.Reused.Add(reused)
+	b.linked.Store(name, reused)
+	return b.leaveEmpty(name, size)
+}
+
+// leaveEmpty stands in for a pack that the remote has.
+func (b *Backup) leaveEmpty(pack string, size int64) error {
+	file, err := os.Create(b.to.path(packsDir, pack))
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Truncate(size), file.Close())
 }
 
 // addFile goes by the name, which is random and never used again. It returns the file that it has linked, if any.
@@ -155,7 +246,10 @@ func syncFile(path string) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
-// Unshare copies those packs again that were hard-linked, and differ from the store's. It follows a check that has found damage.
+// MayUnshare reports whether Unshare could do anything.
+func (b *Backup) MayUnshare() bool { return b.remote != nil || b.Reused.Load() > 0 }
+
+// Unshare copies those packs again that were hard-linked or are on the remote, and differ from the store's. It follows a check that has found damage.
 func (b *Backup) Unshare(ctx context.Context) error {
 	names, err := b.to.list(packsDir)
 	if err != nil {
@@ -163,14 +257,14 @@ func (b *Backup) Unshare(ctx context.Context) error {
 	}
 	err = inParallel(ctx, names, func(name string) error {
 		size, isLinked := b.linked.Load(name)
-		if !isLinked || !b.storeMayHaveBetter(name) {
+		if !isLinked || b.remote != nil && b.remote.Vouches(name) || !b.storeMayHaveBetter(name) {
 			return nil
 		}
 		b.Reused.Add(-size.(int64))
 		if err := os.Remove(b.to.path(packsDir, name)); err != nil {
 			return err
 		}
-		return b.copyFile(packsDir, name)
+		return b.copyPack(ctx, name)
 	})
 	return errors.Join(err, b.to.fs.SyncDir(b.to.path(packsDir)))
 }
@@ -178,7 +272,29 @@ func (b *Backup) Unshare(ctx context.Context) error {
 func (b *Backup) storeMayHaveBetter(pack string) bool {
 	original, err := b.from.hashPack(pack)
 	linked, unreadable := b.to.hashPack(pack)
-	return !errors.Is(err, fs.ErrNotExist) && (unreadable != nil || err == nil && linked != original)
+	return !errors.Is(err, fs.ErrNotExist) && (unreadable != nil || err == nil && linked != original && b.from.soundRows(pack) >= b.to.soundRows(pack))
+}
+
+// soundRows counts the pieces that a pack's file has whole. It keeps rot in the store from replacing a better copy.
+func (s *Store) soundRows(name string) (sound int) {
+	file, err := openDirect(s.fs, s.path(packsDir, name))
+	if err != nil {
+		return 0
+	}
+	defer file.Close()
+	rows, size, _ := readTable(unaligned{file}, name) // one without a table has none
+	pack, at := bufio.NewReaderSize(io.NewSectionReader(unaligned{file}, 0, size), windowBytes), int64(0)
+	for _, row := range rows {
+		if int64(row.offset) != at {
+			pack.Reset(io.NewSectionReader(unaligned{file}, int64(row.offset), size))
+		}
+		if stored, err := pack.Peek(int(row.size)); err == nil && piece.Sum(stored) == row.name {
+			sound++
+		}
+		skipped, _ := pack.Discard(int(row.size)) // the next row then starts anew
+		at = int64(row.offset) + int64(skipped)
+	}
+	return sound
 }
 
 // hashPack reads a pack's file from the device.
@@ -222,6 +338,9 @@ func (b *Backup) copyFile(folder, name string) error {
 	bytes, err := io.Copy(to, from)
 	if isDamage(err) {
 		bytes, err = salvage(to, from)
+	}
+	if b.remote != nil {
+		return errors.Join(err, to.Close())
 	}
 	b.Copied.Add(bytes)
 	return errors.Join(err, to.Sync(), to.Close())

@@ -126,7 +126,10 @@ func (p *Proof) read(ctx context.Context, t *table, rows rowSet, d demand) (allS
 }
 
 // hasWritten reports whether a pack is so new that a demand spares it. One that was put back from a backup has an old name.
-func (p *Proof) hasWritten(pack *pack, d demand) bool { return !d.newToo && p.old[pack.name] == nil }
+// Any demand spares a pack that a backup's remote vouches for.
+func (p *Proof) hasWritten(pack *pack, d demand) bool {
+	return !d.newToo && p.old[pack.name] == nil || p.store.vouched != nil && p.store.vouched(pack.name)
+}
 
 // covers reports whether a copy meets a demand.
 func (p *Proof) covers(t *table, e entry, d demand) bool {

@@ -58,7 +58,8 @@ type Store struct {
 	dir       string
 	packBytes int64 // a pack is closed once it holds this much
 	limits    limits
-	keeps     bool // see OpenKept
+	keeps     bool                   // see OpenKept
+	vouched   func(pack string) bool // nil, or a Remote's Vouches
 
 	table          atomic.Pointer[table]
 	refreshing     longlock.Mutex // held while the next table is read from the disk

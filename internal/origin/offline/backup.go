@@ -41,10 +41,15 @@ func copyIn(dir string) Folder { return Folder{FS: vfs.OS, Dir: dir, isCopy: tru
 // It shares packs with the earlier backup reuse, which may be "" and is not changed.
 func BackUp(ctx context.Context, dir, out, reuse string, ask AskFarm) (BackedUp, error) {
 	done, err := backUp(ctx, dir, filepath.Clean(out), reuse, ask)
+	return done, Interrupted(ctx, "backup", err)
+}
+
+// Interrupted replaces the error of some work whose context has ended.
+func Interrupted(ctx context.Context, work string, err error) error {
 	if err != nil && ctx.Err() != nil {
-		err = retry.Later(errors.New("the backup was interrupted: run it again"))
+		return retry.Later(fmt.Errorf("the %s was interrupted: run it again", work))
 	}
-	return done, err
+	return err
 }
 
 func backUp(ctx context.Context, dir, out, reuse string, ask AskFarm) (BackedUp, error) {
@@ -56,32 +61,50 @@ func backUp(ctx context.Context, dir, out, reuse string, ask AskFarm) (BackedUp,
 		return BackedUp{}, err
 	}
 	defer tried.release()
-	began, work := time.Now().UTC(), copyIn(tried.work)
-	moment, unconfirmed := Folder{FS: vfs.OS, Dir: dir}.awaitMoment(ctx, ask) // a copy is worth having even so
-	backup := store.NewBackup(dir, work.Dir, append([]string{reuse}, tried.earlier...)...)
-	if err := work.copyFrom(ctx, backup, dir, began); err != nil {
-		return BackedUp{}, errors.Join(err, os.RemoveAll(work.Dir)) // It is of no use, and may have filled the disk.
-	}
-	done, flaws, err := work.checkWhole(ctx)
-	if errors.Is(flaws, store.ErrIncomplete) && backup.Reused.Load() > 0 {
-		err = backup.Unshare(ctx)
-		if err == nil {
-			done, flaws, err = work.checkWhole(ctx)
-		}
-	}
+	backup := store.NewBackup(dir, tried.work, append([]string{reuse}, tried.earlier...)...)
+	done, flaws, err := Copy(ctx, backup, dir, tried.work, ask)
 	if err != nil {
 		return BackedUp{}, err
-	}
-	if flaws := errors.Join(flaws, unconfirmed, work.checkReached(moment)); flaws != nil {
+	} else if flaws != nil {
 		folder, err := tried.keepFailed(ctx)
 		return BackedUp{}, retry.Later(errors.Join(fmt.Errorf("the copy is not whole, and what could be saved is in %s: %w", folder, flaws), err))
 	}
 	tried.prune(ctx)
-	if err := os.Rename(work.Dir, out); err != nil {
+	if err := os.Rename(tried.work, out); err != nil {
 		return BackedUp{}, err
 	}
-	done.Out, done.Copied, done.Reused, done.Kept = out, backup.Copied.Load(), backup.Reused.Load(), tried.earlier
+	done.Out, done.Kept = out, tried.earlier
 	return done, vfs.OS.SyncDir(filepath.Dir(out))
+}
+
+// Copy takes a backup from one folder into another and checks it, wherever its packs go. Its flaws are what a restored farm would lack.
+func Copy(ctx context.Context, backup *store.Backup, dir, to string, ask AskFarm) (done BackedUp, flaws, err error) {
+	began, work := time.Now().UTC(), copyIn(to)
+	moment, unconfirmed := Folder{FS: vfs.OS, Dir: dir}.awaitMoment(ctx, ask) // a copy is worth having even so
+	if err := work.copyFrom(ctx, backup, dir, began); err != nil {
+		return done, nil, errors.Join(err, os.RemoveAll(to)) // It is of no use, and may have filled the disk.
+	}
+	done, flaws, err = work.checkWhole(ctx, backup.OpenCopy)
+	if errors.Is(flaws, store.ErrIncomplete) && backup.MayUnshare() {
+		err = backup.Unshare(ctx)
+		if err == nil {
+			done, flaws, err = work.checkWhole(ctx, backup.OpenCopy)
+		}
+	}
+	done.Copied, done.Reused = backup.Copied.Load(), backup.Reused.Load()
+	return done, errors.Join(flaws, unconfirmed, work.checkReached(moment)), err
+}
+
+// CheckCopy is Copy's check, for a backup that has been fetched into a folder.
+func CheckCopy(ctx context.Context, dir string) (done BackedUp, flaws, err error) {
+	return copyIn(dir).checkWhole(ctx, func() (*store.Store, error) { return store.Open(vfs.OS, dir) })
+}
+
+// FarmOf returns the farm that a store is of, if that is known.
+func FarmOf(dir string) catalog.FarmID {
+	s, _ := copyIn(dir).read() // a backup's check meets the same failure
+	s.settle()
+	return s.Farm()
 }
 
 // copyFrom fills the folder. What is damaged in the store is copied as it is, and the check tells of it.
@@ -126,14 +149,31 @@ func checkFolders(dir, out, reuse string) error {
 		return err
 	} else if isWithin(filepath.Dir(out), dir) {
 		return fmt.Errorf("%s is inside the store, so it would be lost with it: name a folder elsewhere", out)
-	} else if catalog.IsWitness(vfs.OS, dir) {
-		return fmt.Errorf("%s is a witness's folder, which has no images: back up an origin's store", dir)
 	} else if sameFolder(reuse, dir) {
 		return errors.New("--reuse is the store itself, so no pack would be copied: give an earlier backup, or leave it out")
-	} else if err := store.CheckExists(vfs.OS, dir); err != nil || reuse == "" {
+	} else if err := CheckSource(dir); err != nil || reuse == "" {
 		return err
 	}
 	return store.CheckExists(vfs.OS, reuse)
+}
+
+// CheckSource fails unless a folder can be backed up.
+func CheckSource(dir string) error {
+	if catalog.IsWitness(vfs.OS, dir) {
+		return fmt.Errorf("%s is a witness's folder, which has no images: back up an origin's store", dir)
+	}
+	return cmp.Or(CheckNotRestoring(vfs.OS, dir), store.CheckExists(vfs.OS, dir))
+}
+
+// RestoringFile marks a folder that has only a part of a backup.
+const RestoringFile = "restore.incomplete"
+
+// CheckNotRestoring fails for such a folder, which could pass for a store that has fewer images and no history.
+func CheckNotRestoring(disk vfs.FS, dir string) error {
+	if _, err := disk.Stat(filepath.Join(dir, RestoringFile)); err == nil {
+		return fmt.Errorf("a restore into %s has not ended: run `swarmboot restore` again, or empty the folder", dir)
+	}
+	return nil
 }
 
 // sameFolder is false if either does not exist.
@@ -168,8 +208,8 @@ func copyProfiles(ctx context.Context, backup *store.Backup, dir string) error {
 }
 
 // checkWhole reads a copy from the device. Its flaws are what a restored origin would lack.
-func (f Folder) checkWhole(ctx context.Context) (done BackedUp, flaws, err error) {
-	st, err := store.Open(f.FS, f.Dir)
+func (f Folder) checkWhole(ctx context.Context, open func() (*store.Store, error)) (done BackedUp, flaws, err error) {
+	st, err := open()
 	if err != nil {
 		return done, nil, err
 	}

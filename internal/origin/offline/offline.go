@@ -95,7 +95,7 @@ func (f Folder) found(c *catalog.Catalog) (origins []string, err error) {
 
 // readToBind also applies the entries that the log may yet commit, and fails unless the log could take a proposal.
 func (f Folder) readToBind() (saved, error) {
-	if err := catalog.CheckTakesImages(f.FS, f.Dir); err != nil {
+	if err := cmp.Or(catalog.CheckTakesImages(f.FS, f.Dir), CheckNotRestoring(f.FS, f.Dir)); err != nil {
 		return saved{}, err
 	}
 	s, err := f.read()

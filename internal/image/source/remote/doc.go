@@ -1,4 +1,4 @@
-// Package remote reads files from web servers and container registries. It knows nothing of disks.
+// Package remote reads files from web servers, buckets and container registries. It knows nothing of disks.
 //
 // A [Resource] is one file, and a [Repository] is a part of a registry. No error names an address, since one may hold a secret.
 // A reader of this package ends cleanly only if its bytes are of one version of the file: [ReadTwice] compares two downloads, a

@@ -1,0 +1,13 @@
+// Package offsite keeps backups of a store in a bucket, and restores them. Package offline takes and checks the copy, as for a folder.
+// docs/formats/bucket.md has the layout, and journal/backups-in-a-bucket.md the reasons.
+//
+// # Invariants
+//
+// There is no lock, and any number of backups may run or be killed at once.
+//
+//   - Every key ends in a random part, so no object is ever overwritten, or written again once it has been deleted.
+//   - A backup exists once its manifest does. That is written last, after the check has read the objects back.
+//   - A backup that begins after another has ended sorts after it, whatever the machines' clocks say.
+//   - A backup relies only on the objects of the last whole backup that it saw, and on objects that are no older than any it saw.
+//   - Pruning spares all of those, until a whole backup that it did not see is [MinKeep] old. It gives up long before then.
+package offsite
