@@ -22,7 +22,7 @@ import (
 )
 
 type publishCommand struct {
-	Image   string     `arg:"" help:"A disk image, perhaps packed or in a tar or zip archive: a file, a URL (https, or http with a checksum), oci://REGISTRY/REPOSITORY:TAG, a block device, or - for standard input."`
+	Image   string     `arg:"" help:"A disk image, perhaps packed or in a tar or zip archive: a file, a URL (https, or http with a checksum), s3://BUCKET/KEY, oci://REGISTRY/REPOSITORY:TAG, a block device, or - for standard input."`
 	Builder []verbatim `arg:"" optional:"" help:"After --, a command that writes the image's file. A raw disk is sent while it grows, and any image gets its name only if the command exits with 0."`
 	releaseFlags
 

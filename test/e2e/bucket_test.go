@@ -357,7 +357,8 @@ func (b bucketUser) prunes() {
 	b.add("rc1")
 	second := b.backUp()
 	b.s3.Age(13 * day)
-	if b.backUp(); len(b.backups()) != 3 {
+	b.backUp()
+	if len(b.backups()) != 3 {
 		b.t.Fatal("a backup is gone that was the last until 13 days ago")
 	}
 	b.restores("--id "+first.ID, "gone")
@@ -461,7 +462,7 @@ func (b bucketUser) keepsCurrent() {
 	read := b.s3.BytesRead()
 	b.s3.SetFault(nil)
 	await(false)
-	if read = b.s3.BytesRead() - read; read > mib {
+	if read := b.s3.BytesRead() - read; read > mib {
 		b.t.Errorf("a change of a tag has read %d bytes back", read)
 	}
 

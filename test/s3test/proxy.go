@@ -78,7 +78,8 @@ func (p *Proxy) note(reply *http.Response) error {
 	isListing := reply.Request.URL.Query().Has("list-type")
 	if isListing {
 		var err error
-		if page, err = io.ReadAll(reply.Body); err != nil {
+		page, err = io.ReadAll(reply.Body)
+		if err != nil {
 			return err
 		}
 		reply.Body.Close()
@@ -209,7 +210,8 @@ func Hold() (fault Fault, holding <-chan struct{}, release func()) {
 		arrive()
 		select {
 		case <-released:
-			if r.Body = io.NopCloser(bytes.NewReader(body)); err == nil {
+			r.Body = io.NopCloser(bytes.NewReader(body))
+			if err == nil {
 				pass.ServeHTTP(w, r)
 			}
 		case <-r.Context().Done():

@@ -72,8 +72,8 @@ func Start(t *testing.T) *Server {
 		}
 	})
 	poll.Wait{Limit: 3 * time.Minute, Every: 100 * time.Millisecond}.Until(t, "the S3 server takes an object", func() bool {
-		_, _ = s.call(http.MethodPut, "", nil) // the bucket may exist by now
-		_, err := s.call(http.MethodPut, "/ready", make([]byte, 1<<20))
+		_, _ = s.call(http.MethodPut, "", nil)                           // the bucket may exist by now
+		_, err := s.call(http.MethodPut, "/ready", make([]byte, 20<<20)) // its first write of several chunks takes 13 s, and may fail
 		return err == nil
 	})
 	return s

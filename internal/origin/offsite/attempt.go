@@ -104,7 +104,8 @@ func (a *attempt) send(ctx context.Context, f *file, content *os.File, anew bool
 		return false, err
 	}
 	sum := [sha256.Size]byte(hash.Sum(nil))
-	if f.Object = a.spare[stemFor(sum[:])]; f.Object != "" && !anew {
+	f.Object = a.spare[stemFor(sum[:])]
+	if f.Object != "" && !anew {
 		return false, nil
 	}
 	f.Object = stemFor(sum[:]) + "-" + randomPart()

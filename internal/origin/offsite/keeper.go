@@ -90,7 +90,8 @@ func (k *Keeper) Run(ctx context.Context) {
 	first := retry.Backoff{Pause: time.Second, Max: longestPauseAfterFlaws}
 	backoff, flawed := first, 0
 	for pause := time.Duration(0); retry.Sleep(ctx, pause); {
-		if pause = lookPeriod; k.Lag() == 0 {
+		pause = lookPeriod
+		if k.Lag() == 0 {
 			continue
 		} else if err := k.config.Ready(ctx); err != nil {
 			k.mu.Lock()
@@ -122,7 +123,8 @@ func (k *Keeper) backUp(ctx context.Context, readAll bool) (err error) {
 		now := c.State()
 		k.mu.Lock()
 		defer k.mu.Unlock()
-		if k.failure = err; err == nil {
+		k.failure = err
+		if err == nil {
 			k.saved, k.savedAt, k.behind = state, began, time.Time{}
 			if now != state {
 				k.behind = began

@@ -167,7 +167,8 @@ func (r *restorer) place(ctx context.Context, f file) (err error) {
 	var longest int64
 	for _, object := range slices.Repeat(r.copies[stemOf(f.Object)], readTries) {
 		copied, sound, err := fetch(ctx, r.folder, io.NewOffsetWriter(to, 0), object, f.Size)
-		if longest = max(longest, copied); err != nil {
+		longest = max(longest, copied)
+		if err != nil {
 			return err
 		} else if sound {
 			break
