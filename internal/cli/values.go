@@ -89,13 +89,12 @@ func checkPaths(ctx *kong.Context) error {
 		if value.Target.Kind() == reflect.String { // of any type
 			paths = []string{value.Target.String()}
 		}
-		isBucket := slices.ContainsFunc(paths, bucket.IsAddress)
-		if isBucket && value.Tag.Has("bucket") {
-			continue
-		} else if isBucket && value.Name == "store" {
+		switch isBucket := slices.ContainsFunc(paths, bucket.IsAddress); {
+		case isBucket && value.Tag.Has("bucket"):
+		case isBucket && value.Name == "store":
 			return errors.New("--store takes a path on this machine, and not an address: a bucket can hold a store's backups, with `backup --out` or `origin --backup`, " +
 				"and `restore` fetches one. If the path really has that name, write ./ before it")
-		} else if slices.ContainsFunc(paths, isAddress) { // The message leaves it out, since it may hold a password.
+		case slices.ContainsFunc(paths, isAddress): // The message leaves it out, since it may hold a password.
 			return fmt.Errorf("%s takes a path on this machine, and not an address: if the path really has that name, write ./ before it", value.ShortSummary())
 		}
 	}

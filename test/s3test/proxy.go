@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"log"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -162,9 +163,7 @@ func Flip(w http.ResponseWriter, r *http.Request, pass http.Handler) {
 func relay(w http.ResponseWriter, r *http.Request, pass http.Handler) []byte {
 	reply := httptest.NewRecorder()
 	pass.ServeHTTP(reply, r)
-	for name, values := range reply.Header() {
-		w.Header()[name] = values
-	}
+	maps.Copy(w.Header(), reply.Header())
 	w.WriteHeader(reply.Code)
 	return reply.Body.Bytes()
 }

@@ -34,7 +34,7 @@ func (s Settings) Downloader(object Address, send Sender) Sender {
 		}
 		reply, err := replyIn(err), s.explain(err)
 		if reply != nil && (reply.StatusCode > http.StatusBadRequest && retry.Worthwhile(err) || reply.StatusCode == http.StatusRequestedRangeNotSatisfiable) {
-			return reply, nil
+			return reply.Response, nil
 		}
 		return nil, err
 	}

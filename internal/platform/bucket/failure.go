@@ -22,10 +22,10 @@ var (
 // passingCodes come with a status of 400, and tell of a request that was slow or was damaged on its way.
 var passingCodes = []string{"RequestTimeout", "IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch"}
 
-// replyIn returns the reply that an error of the SDK's is about, if one came.
-func replyIn(err error) *http.Response {
+// replyIn returns the reply that an error of the SDK's is about, if one came. Its body is closed.
+func replyIn(err error) *smithyhttp.Response {
 	if failure, ok := errors.AsType[*smithyhttp.ResponseError](err); ok && failure.HTTPStatusCode() != 0 {
-		return failure.Response.Response
+		return failure.Response
 	}
 	return nil
 }
