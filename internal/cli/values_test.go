@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"swarmboot/test/must"
 )
 
 func TestWrongValuesExitWithTheUsageCode(t *testing.T) {
@@ -73,7 +75,9 @@ func TestAnAddressIsNeverTakenForAPath(t *testing.T) {
 		}
 		for _, address := range []string{"s3://bucket/store", "https://me:secret@example.com/x", "file:///srv/x", "me@nas:/srv/x", "origin1:7400", "[::1]:7400",
 			"me@nas:backups", "me@nas:backups/today", "nas:"} {
-			if err := parseWith(address); err == nil || !strings.Contains(err.Error(), "not an address") || strings.Contains(err.Error(), "secret") {
+			if err := parseWith(address); strings.HasPrefix(line, "backup --out") && strings.HasPrefix(address, "s3:") {
+				must.Pass(t, err)
+			} else if err == nil || !strings.Contains(err.Error(), "not an address") || strings.Contains(err.Error(), "secret") {
 				t.Errorf("%q with %s gives %v", line, address, err)
 			}
 		}
