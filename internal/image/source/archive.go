@@ -26,6 +26,7 @@ type archivedFile struct {
 	content io.Reader
 	link    string // If set, it is a link or a device, and has no content of its own. This is the path of what it stands for.
 
+	isState bool              // see isMachineState
 	extents map[string]*layer // as in a layer
 }
 

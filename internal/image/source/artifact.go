@@ -17,7 +17,7 @@ func (in *Input) openArtifact(ctx context.Context, from *remote.Repository, imag
 		disk, err := in.onlyDisk(ctx, readArtifact(ctx, from, files), "an OCI artifact", "")
 		return &layer{name: in.Name, fileName: disk.name, stream: disk.content, extents: disk.extents}, err
 	}
-	l := &layer{name: in.Name, fileName: remote.TitleOf(files[0]), stream: from.Blob(ctx, files[0].Digest)}
+	l := &layer{name: in.Name, fileName: remote.TitleOf(files[0]), stream: from.Blob(ctx, files[0])}
 	if !isNamedAsDisk(l.fileName) {
 		l.promise = fmt.Sprintf("is an OCI artifact of type %.80q", files[0].MediaType)
 	}
@@ -27,6 +27,6 @@ func (in *Input) openArtifact(ctx context.Context, from *remote.Repository, imag
 // readArtifact downloads no more of each file than is read.
 func readArtifact(ctx context.Context, from *remote.Repository, parts []oci.Descriptor) archiveReader {
 	return readInTurn(ctx, parts, func(reading context.Context, part oci.Descriptor) (archivedFile, error) {
-		return archivedFile{name: cmp.Or(remote.TitleOf(part), part.Digest.String()), size: part.Size, content: from.Blob(reading, part.Digest)}, nil
+		return archivedFile{name: cmp.Or(remote.TitleOf(part), part.Digest.String()), size: part.Size, content: from.Blob(reading, part)}, nil
 	})
 }

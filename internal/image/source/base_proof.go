@@ -51,7 +51,7 @@ func (in *Input) proveBase(ctx context.Context, overlay *layer, h qcow2Header, b
 	}
 
 	// The name may be a stranger's. So the file is only compared, and no message tells what it holds.
-	below := &Input{Name: in.Name, config: Options{FollowBacking: true, AllowTruncated: true}}
+	below := &Input{Name: in.Name, config: Options{FollowBacking: true, AllowTruncated: true, AllowLargeSectors: true}}
 	ctx, below.stop = context.WithCancel(ctx)
 	defer below.Close()
 	backing, size, err := below.openBacking(ctx, overlay, h.backingName, h.backingFormat)

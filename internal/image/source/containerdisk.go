@@ -45,7 +45,7 @@ func (in *Input) openContainerDisk(ctx context.Context, from *remote.Repository,
 		if strings.HasSuffix(part.MediaType, "+encrypted") {
 			return nil, errors.New("a layer is encrypted; decrypt the image first")
 		}
-		head, blob, err := peek(in.growth.counted(from.Blob(ctx, part.Digest)))
+		head, blob, err := peek(in.growth.counted(from.Blob(ctx, part)))
 		if err != nil || len(head) == 0 {
 			return blob, err
 		}

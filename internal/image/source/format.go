@@ -63,17 +63,29 @@ func (l *layer) choose(declared Format, forceRaw bool) (*kind, error) {
 
 const ifRaw = "If it really is a raw disk whose guest wrote those bytes, give --force-raw"
 
+// ifRawOfSize is ifRaw for bytes of a known kind, which --force-raw accepts only in whole sectors. The size is negative while it is unknown.
+func ifRawOfSize(size int64) string {
+	switch {
+	case size < 0:
+		return "If it really is a raw disk of whole sectors, whose guest wrote those bytes, give --force-raw"
+	case size%sectorSize != 0:
+		return "It is not whole sectors, as a guest's disk is, so --force-raw does not apply, but --part can add any file to a disk"
+	}
+	return ifRaw
+}
+
 // howToSettle tells the user how to publish a layer that looks like a kind of file, whichever it really is.
 func (l *layer) howToSettle(k *kind) string {
-	switch {
+	switch ifRaw := ifRawOfSize(l.knownSize()); {
 	case l.depth > 0:
 		return "Record its format in the image above it with `qemu-img rebase -u -F`"
 	case k.format != "":
 		return fmt.Sprintf("To publish the disk inside, give --format %s. %s", k.format, ifRaw)
 	case k.decode != nil || k.archive != "":
 		return fmt.Sprintf("To publish the disk inside, end the file's name in %s, or pipe it into `publish -` with no --format. %s", k.extensions[0], ifRaw)
+	default:
+		return ifRaw
 	}
-	return ifRaw
 }
 
 // refuseMisnamed catches a file that would pass for a raw disk, although something promises another kind of file.

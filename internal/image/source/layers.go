@@ -188,11 +188,10 @@ func (in *Input) checkDisk(name string, head, tail []byte, size int64) error {
 		if k.footer && k.format != "" {
 			advice = "give --format " + string(k.format)
 		}
-		override := ifRaw
-		if size%sectorSize != 0 {
-			override = "It is not whole sectors, as a guest's disk is, so --force-raw does not apply"
-		}
-		return fmt.Errorf("%s is %s: %s. %s", name, k.what, advice, override)
+		return fmt.Errorf("%s is %s: %s. %s", name, k.what, advice, ifRawOfSize(size))
+	} else if isForLargeSectors(head) && !in.config.AllowLargeSectors {
+		return fmt.Errorf("%s is partitioned for sectors of 4 KiB, and guests get sectors of 512 bytes, so they would find no partitions: "+
+			"build it for those. If your hypervisor is set to give guests the larger sectors, give --allow-large-sectors", name)
 	}
 	if !in.config.AllowTruncated {
 		if err := refuseTruncated(name, head, size); err != nil {

@@ -74,7 +74,10 @@ func (s *diskSearch) nextDisk(ctx context.Context) (archivedFile, error) {
 		}
 		var head []byte
 		head, file.content, err = peek(file.content)
-		if err != nil || mayBeDisk(ctx, file.name, head) {
+		if err == nil {
+			file.isState, err = isMachineState(&file, head)
+		}
+		if err != nil || !file.isState && mayBeDisk(ctx, file.name, head) {
 			return file, err
 		}
 		s.companions = append(s.companions, file)
@@ -90,7 +93,7 @@ func (s *diskSearch) rival(ctx context.Context, disk archivedFile) (archivedFile
 	}
 	for _, file := range s.companions {
 		target, inside := s.resolve(memberPath(file.name))
-		if isBootFile(file.name) || target == memberPath(disk.name) || file.link != "" && s.isFolder(target, disk) {
+		if file.isState && file.link == "" || isBootFile(file.name) || target == memberPath(disk.name) || file.link != "" && s.isFolder(target, disk) {
 			continue
 		}
 		// A large file may be a disk of a kind that nothing here knows. An empty one, or a link, may be what is left of the disk.

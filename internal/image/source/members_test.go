@@ -34,6 +34,25 @@ func TestADisksUsualCompanionsArePassedOver(t *testing.T) {
 	}
 }
 
+// N2627
+func TestAMachinesStateIsPassedOver(t *testing.T) {
+	root, variables := member{"root.raw", partitioned(256 << 10)}, imagetest.Content(1, 528<<10)
+	copy(variables, make([]byte, 16))
+	copy(variables[16:], uefiVariables)
+	copy(variables[40:], "_FVH")
+	for _, state := range []member{
+		{"id.VMGS", partitioned(4 << 20)}, {"root-ctk.vmdk", imagetest.Content(2, 4096)}, {"efivars.img", variables},
+		{"efivars.qcow2", converted(t, variables, "qcow2")}, {"flash.qcow2", converted(t, slices.Concat(variables, imagetest.Content(3, 2<<20)), "qcow2")},
+	} {
+		mustDownload(t, Request{Path: saveAs(t, "vm.tar", tarOf(state, root))}, root.data)
+		mustDownload(t, Request{Path: saveAs(t, "vm.zip", zipOf(root, state))}, root.data)
+		mustFail(t, Request{Path: saveAs(t, "vm.tar", tarOf(state))}, "no disk image")
+	}
+	for _, disk := range []member{{"efivars.qcow2", converted(t, root.data, "qcow2")}, {"data-ctk.vmdk", converted(t, root.data, "vmdk")}} {
+		mustFail(t, Request{Path: saveAs(t, "vm.tar", tarOf(disk, root))}, "only one disk")
+	}
+}
+
 func TestASeedIsNotPublishedInPlaceOfADiskThatIsMissing(t *testing.T) {
 	root, seed := member{"root.raw", partitioned(256 << 10)}, member{"seed.img", imagetest.Content(1, 8192)}
 	for _, other := range []member{{"root.raw@", nil}, {"root@", nil}, {"root.raw", nil}} {

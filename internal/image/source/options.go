@@ -15,13 +15,14 @@ type Options struct {
 	Path   string
 	Format Format // by default, whichever is beyond doubt
 
-	SHA256         *piece.Name // of the input file; nil = unchecked
-	SHA512         *SHA512     // the same, if SHA256 is nil
-	Size           int64       // of the disk; 0 = unchecked
-	FollowBacking  bool        // read the files that an image names
-	ownDataOnly    bool        // take zeros for a qcow2 overlay's backing file, to learn whether its own file is whole
-	ForceRaw       bool        // accept a disk that starts or ends like an image, an archive or a packed file
-	AllowTruncated bool        // accept a disk that is shorter than its own tables say
+	SHA256            *piece.Name // of the input file; nil = unchecked
+	SHA512            *SHA512     // the same, if SHA256 is nil
+	Size              int64       // of the disk; 0 = unchecked
+	FollowBacking     bool        // read the files that an image names
+	ownDataOnly       bool        // take zeros for a qcow2 overlay's backing file, to learn whether its own file is whole
+	ForceRaw          bool        // accept a disk that starts or ends like an image, an archive or a packed file
+	AllowTruncated    bool        // accept a disk that is shorter than its own tables say
+	AllowLargeSectors bool        // accept a disk that is partitioned for sectors of 4 KiB
 
 	// OpenBase, if set, supplies the image that takes the place of a qcow2 overlay's backing file.
 	OpenBase func(context.Context) (Base, error)

@@ -3,6 +3,7 @@ package source
 import (
 	"archive/tar"
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
@@ -203,6 +204,15 @@ func TestAnIndexGivesThisMachinesImage(t *testing.T) {
 	mustDownload(t, index(on("unknown", other), ours), data)
 	mustFail(t, index(on("s390x", other), on("riscv64", ours)), "@"+ours.Digest.String()+` for "linux/riscv64"`)
 	mustFail(t, index(on(runtime.GOARCH, other), on(runtime.GOARCH, ours)), "choose one by its digest")
+
+	// N2626: only an entry that says so of itself is passed over.
+	side, recompressed := on(runtime.GOARCH, other), on(runtime.GOARCH, other)
+	side.ArtifactType, recompressed.Annotations = "application/vnd.example.lookup", map[string]string{"io.github.containers.compression.zstd": "true"}
+	mustDownload(t, index(side, recompressed, on(runtime.GOARCH, ours)), data)
+	mustFail(t, index(side, side), `of type "application/vnd.example.lookup"`)
+	onlyOurs := on(cmp.Or(map[string]string{"amd64": "x86_64", "arm64": "aarch64"}[runtime.GOARCH], runtime.GOARCH), ours)
+	onlyOurs.Annotations = recompressed.Annotations
+	mustDownload(t, index(on("s390x", other), onlyOurs), data)
 }
 
 func TestARegistryGetsDockersCredentials(t *testing.T) {

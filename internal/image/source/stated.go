@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 )
 
 // refuseTruncated catches a disk that was cut short, which nothing but its content can show.
@@ -13,6 +14,19 @@ func refuseTruncated(name string, head []byte, size int64) error {
 			name, size, what, stated)
 	}
 	return nil
+}
+
+// isForLargeSectors reports whether a disk has a GPT only where a guest with sectors of 4 KiB would look for it. An MBR does not tell.
+func isForLargeSectors(head []byte) bool {
+	return has(head, 4096, gptMagic) && !has(head, sectorSize, gptMagic) && has(head, 510, "\x55\xaa") && isProtective(head)
+}
+
+const gptMagic = "EFI PART"
+
+// isProtective reports whether an MBR has no partition but the one that stands for a GPT.
+func isProtective(mbr []byte) bool {
+	kinds := []byte{mbr[450], mbr[466], mbr[482], mbr[498]}
+	return slices.Contains(kinds, 0xee) && !slices.ContainsFunc(kinds, func(kind byte) bool { return kind != 0 && kind != 0xee })
 }
 
 // A diskHead is the start of a disk. Its numbers are floats because the fields can hold anything.
@@ -37,7 +51,7 @@ func statedSize(head []byte) (what string, size float64) {
 
 func (h *diskHead) outerSize() (what string, size float64) {
 	for _, sector := range []int{512, 4096} {
-		if h.has(sector, "EFI PART") { // its backup header is the disk's last sector
+		if h.has(sector, gptMagic) { // its backup header is the disk's last sector
 			return "GPT partition table", (h.le64(sector+32) + 1) * float64(sector)
 		}
 	}

@@ -1,8 +1,6 @@
 #!/usr/bin/env bash
 # N2623: A refusal says what to do instead. For a saved guest or an initrd, `publish` says to give --force-raw,
 # and with that flag it refuses again, because the file is not whole sectors. It knew the length the first time.
-# Cause: the advice is added without the test of the length that --force-raw then makes.
-# Open bug.
 . "${LIB:?}/preamble.bash"
 printf '%s\n' 'migrate "exec:cat >state.part && mv state.part state.bin"' quit | qemu-system-x86_64 -S -m 16 -nodefaults -display none -monitor stdio >/dev/null 2>&1
 wait_for test -s state.bin

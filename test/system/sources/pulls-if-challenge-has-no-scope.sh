@@ -1,9 +1,7 @@
 #!/usr/bin/env bash
 # N2624: I10 (oci:// reads container disks): a registry's challenge names its token service and no scope, and that service grants only what is asked
 # for. Docker, Podman and oras ask to pull from the repository. publish asks for nothing, is refused, and advises `docker login`.
-# Cause: repository.send (internal/image/source/registry.go) calls the library's client without auth.AppendRepositoryScope, which that
-# library's own callers add. CONTROL=1 puts the scope in the challenge.
-# Open bug.
+# CONTROL=1 puts the scope in the challenge.
 . "${LIB:?}/preamble.bash"
 . "$LIB/registry.bash"
 pull <<'E'

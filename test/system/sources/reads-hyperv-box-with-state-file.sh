@@ -1,9 +1,7 @@
 #!/usr/bin/env bash
 # N2627: I4 (publish reads the only disk in a Vagrant box, tar or zip): an export from Hyper-V, such as Packer's box, has the firmware's state beside
 # its VHDX, in a .vmgs file of 4 MiB. That is a fixed VHD with a GPT of its own, so the box is refused as having two disks, even with --format vhdx.
-# Cause: mayBeDisk (internal/image/source/members.go) goes by the GPT, and knows no file of firmware. UEFI variables in qcow2 fare the same.
 # CONTROL=1 leaves the state file out.
-# Open bug.
 . "${LIB:?}/preamble.bash"
 truncate -s 32M disk.raw; printf 'label: gpt\n,\n' | sfdisk -q --no-tell-kernel disk.raw || broken sfdisk
 head -c 3M /dev/urandom | dd of=disk.raw bs=1M seek=1 conv=notrunc iflag=fullblock status=none

@@ -1,9 +1,7 @@
 #!/usr/bin/env bash
 # N2626: I10 (a tag gives the image for this machine's architecture): after `soci convert`, a tag's index lists the image and, under the same
 # platform, an artifact that describes it. publish counts two images and refuses. Its message shows both alike, so the user cannot choose.
-# Cause: choosePlatform (internal/image/source/registry.go) passes over an entry only for the architecture "unknown", and never reads its
-# artifactType. The image index's specification says to take the first match. CONTROL=1 leaves the artifact out.
-# Open bug.
+# CONTROL=1 leaves the artifact out.
 . "${LIB:?}/preamble.bash"
 . "$LIB/registry.bash"
 pull <<'E'

@@ -2,9 +2,7 @@
 # N2625: publishing.md (a download resumes after a break) and settings.md (exit 1 would fail again): a pull-through cache sends a layer in chunks,
 # with no length, and ends its first reply cleanly halfway, as when its own source breaks off. The manifest states the layer's size, but
 # publish reports a wrong checksum and exits 1. The same command then succeeds.
-# Cause: repository.blob (internal/image/source/registry.go) gives the download only the digest, and not the descriptor's size.
 # CONTROL=1 sends the whole layer in the same way.
-# Open bug.
 . "${LIB:?}/preamble.bash"
 . "$LIB/registry.bash"
 pull <<'E'

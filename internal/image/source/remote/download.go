@@ -32,6 +32,7 @@ type download struct {
 	*Resource
 	ctx    context.Context
 	summed bool // the caller checks the whole, so the server need not state the length
+	sized  bool // the caller has set size
 
 	offset int64
 	size   int64 // -1 if unknown
@@ -163,7 +164,7 @@ func (d *download) connect(timeout time.Duration) (err error) {
 		return nil
 	case d.offset == 0 && d.reply.size < 0 && !d.summed:
 		return errors.New("the server states no length, so a download that was cut short would go unnoticed: give --sha256")
-	case d.offset == 0:
+	case d.offset == 0 && !d.sized:
 		d.size = d.reply.size
 	case min(d.reply.size, d.size) >= 0 && d.reply.size != d.size:
 		return d.otherFile()

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -43,6 +44,7 @@ var configTypes = []string{oci.MediaTypeImageConfig, "application/vnd.docker.con
 // A Repository is a part of a container registry. Its files are downloads like any other, made with Docker's credentials.
 type Repository struct {
 	*Resource // of its root
+	name      registry.Reference
 	login     *auth.Client
 }
 
@@ -54,7 +56,7 @@ func isLoopback(host string) bool {
 // NewRepository makes no request. tell gets lines for the user.
 func NewRepository(ref registry.Reference, tell func(line string)) *Repository {
 	root := NewResource(&url.URL{Scheme: "https", Host: ref.Host(), Path: "/v2/" + ref.Repository + "/"}, false, tell)
-	return &Repository{root, &auth.Client{Cache: auth.NewCache(), Credential: dockerCredential, Client: &http.Client{
+	return &Repository{root, ref, &auth.Client{Cache: auth.NewCache(), Credential: dockerCredential, Client: &http.Client{
 		Transport: root,
 		CheckRedirect: func(_ *http.Request, via []*http.Request) error {
 			if strings.HasPrefix(via[0].URL.Path, root.address.Path) || len(via) > maxRedirects {
@@ -105,7 +107,8 @@ func (r *Repository) send(request *http.Request) (*http.Response, error) {
 		return fmt.Errorf("the registry answered %d %s; check the address, and that `docker login %s` was run as this user",
 			status, http.StatusText(status), r.address.Host)
 	}
-	reply, err := r.login.Do(request)
+	// A challenge need not name a scope, and a token service grants only what it is asked for.
+	reply, err := r.login.Do(request.WithContext(auth.AppendRepositoryScope(request.Context(), r.name, auth.ActionPull)))
 	token, tokenRefused := errors.AsType[*errcode.ErrorResponse](err)
 	wrapper, wrapped := errors.AsType[*url.Error](err)
 	switch {
@@ -137,10 +140,14 @@ func isRefusal(status int) bool {
 	return status == http.StatusUnauthorized || status == http.StatusForbidden
 }
 
-// Blob fails at its end unless it has its digest, so it may come from anywhere.
-func (r *Repository) Blob(ctx context.Context, name digest.Digest) io.Reader {
-	from := &Resource{network: r.network, address: r.address.JoinPath("blobs", name.String()), plainHTTP: true, send: r.send}
-	return verified(newDownload(ctx, from, true), name, "a layer")
+// Blob fails at its end unless it has its digest, so it may come from anywhere. Its stated size tells a break from its end.
+func (r *Repository) Blob(ctx context.Context, blob oci.Descriptor) io.Reader {
+	from := &Resource{network: r.network, address: r.address.JoinPath("blobs", blob.Digest.String()), plainHTTP: true, send: r.send}
+	content := newDownload(ctx, from, true)
+	if blob.Size > 0 {
+		content.size, content.sized = blob.Size, true
+	}
+	return verified(content, blob.Digest, "a layer")
 }
 
 // A Manifest lists an image's layers, or else an image for each platform.
@@ -202,7 +209,9 @@ func (r *Repository) manifest(ctx context.Context, reference string) (m Manifest
 		return m, err
 	}
 	m.digest = digest.FromBytes(text)
-	if len(text) == MaxManifestBytes || json.Unmarshal(text, &m) != nil || len(m.Layers)+len(m.Manifests) == 0 {
+	if len(text) < MaxManifestBytes && errors.Is(json.NewDecoder(bytes.NewReader(text)).Decode(new(json.RawMessage)), io.ErrUnexpectedEOF) {
+		return m, retry.Later(errors.New("the server's answer broke off, and is not the manifest of a container image"))
+	} else if len(text) == MaxManifestBytes || json.Unmarshal(text, &m) != nil || len(m.Layers)+len(m.Manifests) == 0 {
 		return m, errors.New("the server's answer is not the manifest of a container image")
 	}
 	for _, part := range slices.Concat(m.Layers, m.Manifests) {
@@ -220,7 +229,7 @@ func (r *Repository) requireNative(ctx context.Context, m Manifest) error {
 	} else if m.Config.Digest.Validate() != nil {
 		return fmt.Errorf("its manifest has the invalid digest %.80q", m.Config.Digest)
 	}
-	text, err := io.ReadAll(io.LimitReader(r.Blob(ctx, m.Config.Digest), MaxManifestBytes))
+	text, err := io.ReadAll(io.LimitReader(r.Blob(ctx, m.Config), MaxManifestBytes))
 	if err != nil {
 		return err
 	}
@@ -235,7 +244,33 @@ func (r *Repository) requireNative(ctx context.Context, m Manifest) error {
 }
 
 func isForeign(platform oci.Platform) bool {
-	return !slices.Contains([]string{"", "unknown", runtime.GOARCH}, platform.Architecture)
+	return !slices.Contains([]string{"", "unknown", runtime.GOARCH}, architectureOf(platform))
+}
+
+// architectureOf gives Go's name, which the specification asks for, in place of the kernel's, which some tools write.
+func architectureOf(platform oci.Platform) string {
+	return cmp.Or(map[string]string{"x86_64": "amd64", "aarch64": "arm64"}[platform.Architecture], platform.Architecture)
+}
+
+// zstdCopy is the annotation with which Podman and Buildah mark an image that they have added to an index in a second compression.
+const zstdCopy = "io.github.containers.compression.zstd"
+
+// isBeside reports whether an index's entry says that it is something other than a container image, or a copy of one.
+func isBeside(entry oci.Descriptor) bool {
+	return entry.ArtifactType != "" && !slices.Contains(configTypes, entry.ArtifactType) || entry.Annotations[zstdCopy] == "true"
+}
+
+// withoutCompanions leaves out the statements about other images, and whatever is beside a plain image of its architecture, if it names one.
+func withoutCompanions(listed []oci.Descriptor) []oci.Descriptor {
+	architecture := func(entry oci.Descriptor) string { return architectureOf(*cmp.Or(entry.Platform, new(oci.Platform))) }
+	listed = slices.DeleteFunc(slices.Clone(listed), func(entry oci.Descriptor) bool { return architecture(entry) == "unknown" })
+	hasPlain := map[string]bool{}
+	for _, entry := range listed {
+		if !isBeside(entry) {
+			hasPlain[architecture(entry)], hasPlain[""] = true, true
+		}
+	}
+	return slices.DeleteFunc(listed, func(entry oci.Descriptor) bool { return isBeside(entry) && hasPlain[architecture(entry)] })
 }
 
 // choosePlatform takes the only image for this machine's architecture, as `docker pull` would.
@@ -244,14 +279,15 @@ func choosePlatform(listed []oci.Descriptor, pinned bool) (digest.Digest, error)
 	var all, native []digest.Digest
 	var foreign bool
 	var choices []string
-	for _, image := range listed {
+	for _, image := range withoutCompanions(listed) {
 		platform := cmp.Or(image.Platform, new(oci.Platform))
-		if platform.Architecture == "unknown" { // a statement about another image
-			continue
-		}
 		all, foreign = append(all, image.Digest), foreign || isForeign(*platform)
-		choices = append(choices, fmt.Sprintf("@%s for %.40q", image.Digest, platform.OS+"/"+platform.Architecture+platform.Variant))
-		if platform.Architecture == runtime.GOARCH {
+		choice := fmt.Sprintf("@%s for %.40q", image.Digest, platform.OS+"/"+platform.Architecture+platform.Variant)
+		if image.ArtifactType != "" {
+			choice += fmt.Sprintf(" of type %.80q", image.ArtifactType)
+		}
+		choices = append(choices, choice)
+		if architectureOf(*platform) == runtime.GOARCH {
 			native = append(native, image.Digest)
 		}
 	}
