@@ -29,6 +29,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Origin {{ $labels.instance }} has lacked an image for half an hour.
+      - alert: SwarmbootBackupBehind
+        expr: swarmboot_origin_backup_lag_seconds > 3600
+        labels: {severity: warning}
+        annotations:
+          summary: The bucket of origin {{ $labels.instance }} has lacked a change for {{ $value | humanizeDuration }}. `swarmboot farm` says why.
 
       # An origin that returns from a pause or a cut counts old events, which their ages tell from new ones.
       - alert: SwarmbootGuestErrors

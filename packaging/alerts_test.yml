@@ -63,6 +63,8 @@ tests:
       - {series: 'swarmboot_origin_disk_free_bytes{job="farm",instance="o1"}', values: 8e10x40}
       - {series: 'swarmboot_origin_store_bytes{job="farm",instance="o1"}', values: 9e11x40}
       - {series: 'swarmboot_origin_copy_lag_seconds{job="farm",instance="o1"}', values: 0+60x40}
+      - {series: 'swarmboot_origin_backup_lag_seconds{job="farm",instance="o1"}', values: 1800+60x40}
+      - {series: 'swarmboot_origin_backup_lag_seconds{job="farm",instance="o3"}', values: 0+60x40}
       - {series: 'swarmboot_farm_failed_reads_total{job="farm",instance="o1"}', values: 0x40}
       - {series: 'swarmboot_farm_failed_writes_total{job="farm",instance="o1"}', values: 0x38 1 1}
       - {series: 'swarmboot_farm_slow_reads_total{job="farm",instance="o1"}', values: 0x38 1 1}
@@ -88,6 +90,7 @@ tests:
           - {labels: '{alertname="SwarmbootOriginProblem",instance="o1"}', value: 1}
           - {labels: '{alertname="SwarmbootOriginDiskLow",instance="o1"}', value: 1}
           - {labels: '{alertname="SwarmbootOriginBehind",instance="o1"}', value: 1}
+          - {labels: '{alertname="SwarmbootBackupBehind",instance="o1"}', value: 1}
           - {labels: '{alertname="SwarmbootGuestErrors"}', value: 1}
           - {labels: '{alertname="SwarmbootReadStuck"}', value: 1}
           - {labels: '{alertname="SwarmbootSlowReads"}', value: 1}
