@@ -75,7 +75,7 @@ func TestAnAddressIsNeverTakenForAPath(t *testing.T) {
 		}
 		for _, address := range []string{"s3://bucket/store", "https://me:secret@example.com/x", "file:///srv/x", "me@nas:/srv/x", "origin1:7400", "[::1]:7400",
 			"me@nas:backups", "me@nas:backups/today", "nas:"} {
-			if err := parseWith(address); strings.HasPrefix(line, "backup --out") && strings.HasPrefix(address, "s3:") {
+			if err := parseWith(address); line == "backup --out %s" && strings.HasPrefix(address, "s3:") {
 				must.Pass(t, err)
 			} else if err == nil || !strings.Contains(err.Error(), "not an address") || strings.Contains(err.Error(), "secret") {
 				t.Errorf("%q with %s gives %v", line, address, err)

@@ -33,11 +33,12 @@ func isMachineState(file *archivedFile, head []byte) (bool, error) {
 	}
 	start := make([]byte, firstClusterWithin)
 	n, err := streams.Fill(file.content, start)
-	if streams.Failed(err) {
+	switch {
+	case streams.Failed(err):
 		return false, err
-	} else if err != nil {
+	case err != nil:
 		file.content = bytes.NewReader(start[:n])
-	} else {
+	default:
 		file.content = io.MultiReader(bytes.NewReader(start), file.content)
 	}
 	return isUEFIVariables(firstCluster(start[:n])), nil
