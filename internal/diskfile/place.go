@@ -27,11 +27,16 @@ type place struct {
 
 const locksName = "locks"
 
-// openPlace does not heed TMPDIR, which a runner may make for one job and delete after it.
-func openPlace(folder, name string) (*place, error) {
-	if folder == "" {
-		folder = fmt.Sprint("/tmp/swarmboot-shares-", os.Geteuid())
+// usualFolder heeds neither TMPDIR, which a runner may make for one job and delete after it, nor XDG_RUNTIME_DIR, which ends with a login.
+// Root's is where no other user can take its name first.
+func usualFolder() string {
+	if os.Geteuid() == 0 {
+		return "/run/swarmboot-shares"
 	}
+	return fmt.Sprint("/tmp/swarmboot-shares-", os.Geteuid())
+}
+
+func openPlace(folder, name string) (*place, error) {
 	if err := os.Mkdir(folder, 0o711); err == nil {
 		_ = os.Chmod(folder, 0o711) // past the umask; only another owner of the files needs it
 	} else if !errors.Is(err, fs.ErrExist) {

@@ -28,7 +28,7 @@ type Share struct {
 	Disk   nodeapi.Disk
 	Owner  nodeapi.Owner // with -1 for each ID that is the caller's own
 	Public bool          // every user may read the files, and nobody can open one for writing
-	Folder string        // under which shares are mounted; "" is one of this user's own in /tmp
+	Folder string        // under which shares are mounted; "" is one of this user's own
 }
 
 // holder keeps a share's mount alive while the node is away, and gives it to the node's next run.
@@ -78,7 +78,7 @@ func (s Share) join(ctx context.Context) (*holder, error) {
 		h.request.Mode = 0o444
 	}
 	settings := fmt.Appendln(nil, data, s.Disk.Digest, h.request.Owner.UID, s.Owner.GID, h.request.Mode)
-	h.place, err = openPlace(s.Folder, fmt.Sprintf("%.12s-%.6x", s.Disk.Digest, sha256.Sum256(settings)))
+	h.place, err = openPlace(cmp.Or(s.Folder, usualFolder()), fmt.Sprintf("%.12s-%.6x", s.Disk.Digest, sha256.Sum256(settings)))
 	if err != nil {
 		return nil, err
 	}

@@ -25,7 +25,7 @@ mkdir /dev/shm && mount -t tmpfs shm /dev/shm && mount -t tmpfs tmp /tmp
 ip link set lo up
 grep -qw fuse /proc/filesystems || insmod /fuse.ko
 echo "Linux $(uname -r)"
-PATH=/bin HOME=/tmp CI=true /files.test -test.v -test.run "$(cat /run)" -test.skip '^TestHere|^TestUnder' -program /swarmboot
+PATH=/bin HOME=/tmp CI=true /files.test -test.v -test.run "$(cat /pattern)" -test.skip '^TestHere|^TestUnder' -program /swarmboot
 echo "the tests exited with $?"
 poweroff -f
 `
@@ -50,10 +50,10 @@ func TestUnderDebiansKernels(t *testing.T) {
 		must.Pass(t, err)
 		return out
 	}
-	for _, folder := range []string{"bin", "dev", "proc", "sys", "tmp"} {
+	for _, folder := range []string{"bin", "dev", "proc", "run", "sys", "tmp"} {
 		must.Pass(t, os.Mkdir(filepath.Join(root, folder), 0o755))
 	}
-	must.Pass(t, os.WriteFile(filepath.Join(root, "init"), []byte(guestInit), 0o755), os.WriteFile(filepath.Join(root, "run"), []byte(*underKernel), 0o644))
+	must.Pass(t, os.WriteFile(filepath.Join(root, "init"), []byte(guestInit), 0o755), os.WriteFile(filepath.Join(root, "pattern"), []byte(*underKernel), 0o644))
 	tool(t, "", "cp", filepath.Join(kernels, "busybox"), filepath.Join(root, "bin"))
 	tool(t, "", "go", "test", "-c", "-o", filepath.Join(root, "files.test"))
 	if *program == "" {

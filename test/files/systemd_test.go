@@ -79,7 +79,7 @@ func (m *manager) start(t *testing.T, argv, env []string) process.ID {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	cmd := exec.Command("sh", append([]string{"-c", `export LISTEN_PID=$$; exec "$@"`, "sh"}, argv...)...)
-	cmd.ExtraFiles, cmd.Env = m.files, append(env, fmt.Sprint("LISTEN_FDS=", len(m.files)), "LISTEN_FDNAMES="+strings.Join(m.names, ":"))
+	cmd.ExtraFiles, cmd.Env = m.files, slices.Concat(env, []string{fmt.Sprint("LISTEN_FDS=", len(m.files)), "LISTEN_FDNAMES=" + strings.Join(m.names, ":")})
 	must.Pass(t, cmd.Start())
 	t.Cleanup(func() { _, _ = cmd.Process.Kill(), cmd.Wait() }) // it may have been killed already
 	return process.Of(cmd.Process.Pid)
