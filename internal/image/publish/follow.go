@@ -148,7 +148,7 @@ func (f *follower) read(ctx context.Context, in *input, parts []int64) {
 		return
 	}
 	maker := newPieceMaker(f.draft.before(to), cmp.Or(f.Codec, piece.Libzstd), nil)
-	cores := make(chan struct{}, runtime.GOMAXPROCS(0))
+	cores := newCores()
 	filling := make([]bool, len(parts))
 	var reading errgroup.Group
 	reading.SetLimit(maxSkimmed)
@@ -169,16 +169,12 @@ func (f *follower) read(ctx context.Context, in *input, parts []int64) {
 }
 
 // draftPart gives the destination the pieces that start in a part. It writes no index page, so no host hears of them.
-func draftPart(ctx context.Context, file *input, maker *pieceMaker, cores chan struct{}, at int64) (filling bool, _ error) {
+func draftPart(ctx context.Context, file *input, maker *pieceMaker, cores cores, at int64) (filling bool, _ error) {
 	in := &input{Input: file.Input, cutting: newestCutting, draft: file.draft, undrafted: new(atomic.Int64)}
 	s := in.newSegment(max(0, at-leadBytes))
 	s.length = int(min(in.Size, at+partBytes+piece.MaxPlain) - s.offset)
 	s.last = s.end() == in.Size
-	if err := take(ctx, cores); err != nil {
-		return false, err
-	}
-	err := s.read()
-	<-cores
+	err := within(ctx, cores.working, s.read)
 	if err != nil {
 		return false, err
 	}

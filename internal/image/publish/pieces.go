@@ -67,35 +67,35 @@ func (p *lossyPages) Get(ctx context.Context, ref piece.Ref, need piece.Need) ([
 	return stored, err
 }
 
-// make returns a piece's ref, and the bytes that it handed to the destination. found is the destination's word on it.
-func (m *pieceMaker) make(ctx context.Context, space *scratch, p cutPiece, found store.Found) (ref piece.Ref, added int, err error) {
+// make returns a piece's ref, and its stored bytes if the destination needs them. Those last until the space is used again.
+// found is the destination's word on the piece.
+func (m *pieceMaker) make(ctx context.Context, space *scratch, p cutPiece, found store.Found) (ref piece.Ref, stored []byte, err error) {
 	wanted, required, err := m.boundRef(ctx, p)
 	if err != nil {
-		return ref, 0, err
+		return ref, nil, err
 	} else if !required {
 		wanted = found.Ref
 	}
 	if found.Held && found.Ref == wanted {
-		return wanted, 0, nil
+		return wanted, nil, nil
 	}
 	plain, err := p.plain(space)
 	if err != nil {
-		return ref, 0, err
+		return ref, nil, err
 	}
 	if wanted != (piece.Ref{}) {
 		stored, err := m.remake(ctx, space.stored[:], plain, wanted)
 		switch {
 		case err == nil:
-			return wanted, len(stored), m.to.Add(wanted.Name, stored, p.content)
+			return wanted, stored, nil
 		case !errors.Is(err, store.ErrNotFound):
-			return ref, 0, err
+			return ref, nil, err
 		case required:
-			return ref, 0, taken(m.bound)
+			return ref, nil, taken(m.bound)
 		}
 	}
-	stored := m.codec.Encode(space.stored[:], plain)
-	ref = piece.Ref{Name: piece.Sum(stored), Size: uint32(len(stored))}
-	return ref, len(stored), m.to.Add(ref.Name, stored, p.content)
+	stored = m.codec.Encode(space.stored[:], plain)
+	return piece.Ref{Name: piece.Sum(stored), Size: uint32(len(stored))}, stored, nil
 }
 
 // boundRef is the piece that the name's image has in the same place, if there is such an image and its index survives there.

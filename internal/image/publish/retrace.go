@@ -3,7 +3,6 @@ package publish
 import (
 	"cmp"
 	"context"
-	"runtime"
 	"slices"
 
 	"swarmboot/internal/image/index"
@@ -27,7 +26,7 @@ func (m *pieceMaker) mustRetrace(ctx context.Context) bool {
 type retracer struct {
 	in       *input
 	maker    *pieceMaker
-	cores    chan struct{}
+	cores    cores
 	entries  []index.Entry // read, and not yet stored
 	pieces   []cutPiece    // what the input has in their places
 	held     []byte        // their bytes
@@ -38,7 +37,7 @@ type retracer struct {
 // retrace is encode with the cuts of the image that the name stands for. It fails unless the input has that image's bytes.
 // It writes no index, since a commit's pages may end anywhere too.
 func retrace(ctx context.Context, in *input, maker *pieceMaker, report func(Progress)) (digest piece.Name, size int64, err error) {
-	r := &retracer{in: in, maker: maker, cores: make(chan struct{}, runtime.GOMAXPROCS(0)), held: make([]byte, 0, retraceBytes+segmentBytes),
+	r := &retracer{in: in, maker: maker, cores: newCores(), held: make([]byte, 0, retraceBytes+segmentBytes),
 		progress: Progress{Total: maker.bound.Size}, report: report}
 	err = maker.index.Walk(ctx, piece.Demand, nil, func(e index.Entry) error { return r.take(ctx, e) })
 	if err == nil {

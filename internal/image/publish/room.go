@@ -3,7 +3,6 @@ package publish
 import (
 	"cmp"
 	"context"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,13 +24,11 @@ const (
 
 	// waitingSegments keeps the cores busy while other held segments wait for the destination's answer.
 	waitingSegments = 16
-	// maxSkimmed covers a quarter of a second's reading, since answers queue behind pieces on a busy link.
-	// It is little enough for the page cache to keep what must be read again.
-	maxSkimmed = 64
+	// maxSkimmed lets the reading run 4 GB ahead, in 25 MB. New pieces come in runs, and the link then carries one run while the
+	// cores look for the next.
+	maxSkimmed = 256
 	// firstWindows is enough for a small image, which is then spared the memory of the rest.
 	firstWindows = 2
-	// leastCores keeps some reads and writes under way on a small machine.
-	leastCores = 4
 )
 
 // A room bounds the segments under way, and chooses how each is read. See journal/skimming.md.
@@ -45,19 +42,19 @@ type room struct {
 	unmade  int                                 // windows; only the one goroutine that calls enter makes them
 	shorter [windowBytes / windowStep]sync.Pool // of *[]byte: the other windows, by their length in steps
 	skimmed chan struct{}
-	cores   chan struct{} // for skimming and compressing, whose memory stays in cache only if they take no turns
+	cores   cores
 
 	rereadable bool
 	balance    atomic.Int64 // bytes that the destination had, less those that it lacked
 }
 
 func newRoom(in *input) *room {
-	cores := runtime.GOMAXPROCS(0)
-	held := 2*cores + waitingSegments
+	cores := newCores()
+	held := cap(cores.making) + waitingSegments
 	if in.Size >= 0 {
 		held = min(held, int(in.Size/segmentBytes)+1)
 	}
-	r := &room{windows: make(chan []byte, held), skimmed: make(chan struct{}, maxSkimmed), cores: make(chan struct{}, max(cores, leastCores))}
+	r := &room{windows: make(chan []byte, held), skimmed: make(chan struct{}, maxSkimmed), cores: cores}
 	r.rereadable = in.rereadable
 	r.held, r.unmade = semaphore.NewWeighted(int64(held)*windowBytes), held
 	r.makeWindows(firstWindows)
@@ -84,11 +81,11 @@ func (r *room) enter(ctx context.Context, s *segment, wanted int64) (most int, e
 		s.window, err = r.takeWindow(ctx, piece.MaxPlain+min(wanted, segmentBytes))
 		return segmentBytes, err
 	}
-	if err := cmp.Or(take(ctx, r.skimmed), take(ctx, r.cores)); err != nil {
+	if err := cmp.Or(take(ctx, r.skimmed), take(ctx, r.cores.working)); err != nil {
 		return 0, err
 	}
 	// Segments shrink towards the end, so that the cores finish together.
-	return int(min(skimBytes, 1+(s.in.Size-s.offset)/int64(4*cap(r.cores)))), nil
+	return int(min(skimBytes, 1+(s.in.Size-s.offset)/int64(4*cap(r.cores.working)))), nil
 }
 
 // takeWindow counts bytes and not segments. A delta has thousands of short ones, and each waits for several round trips.
@@ -108,19 +105,10 @@ func (r *room) takeWindow(ctx context.Context, size int64) ([]byte, error) {
 	return <-r.windows, nil
 }
 
-func take(ctx context.Context, places chan<- struct{}) error {
-	select {
-	case places <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
 // read reads a segment that has entered.
 func (r *room) read(s *segment) error {
 	if s.window == nil {
-		defer func() { <-r.cores }()
+		defer func() { <-r.cores.working }()
 	}
 	return s.read()
 }

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -180,7 +181,7 @@ func (s *segment) describe(pieces []cutPiece) ([]store.Content, error) {
 }
 
 // store sees that the destination has the segment's pieces.
-func (s *segment) store(ctx context.Context, maker *pieceMaker, cores chan struct{}, pieces []cutPiece) error {
+func (s *segment) store(ctx context.Context, maker *pieceMaker, cores cores, pieces []cutPiece) error {
 	contents, err := s.describe(pieces)
 	if err != nil {
 		return err
@@ -188,27 +189,17 @@ func (s *segment) store(ctx context.Context, maker *pieceMaker, cores chan struc
 	finds := maker.to.Find(contents...)
 	s.entries = make([]index.Entry, len(pieces))
 	added := make([]int, len(pieces))
+	for i := range pieces {
+		pieces[i].content = contents[i]
+	}
 	var making errgroup.Group
 	for first, end := 0, 0; first < len(pieces); first = end {
 		end = first + shareLength(finds[first:])
 		from, to := first, end
 		making.Go(func() error {
-			if err := take(ctx, cores); err != nil {
-				return err
-			}
-			defer func() { <-cores }()
-			space := scratches.Get().(*scratch)
-			defer scratches.Put(space)
-			for i := from; i < to && ctx.Err() == nil; i++ {
-				p := pieces[i]
-				p.content = contents[i]
-				ref, bytes, err := maker.make(ctx, space, p, finds[i])
-				if err != nil {
-					return err
-				}
-				s.entries[i], added[i] = index.Entry{Offset: p.offset, Length: uint32(p.length), Ref: ref}, bytes
-			}
-			return ctx.Err()
+			return within(ctx, cores.making, func() error {
+				return storeShare(ctx, maker, cores, pieces[from:to], finds[from:to], s.entries[from:to], added[from:to])
+			})
 		})
 	}
 	if err := making.Wait(); err != nil {
@@ -225,6 +216,32 @@ func (s *segment) store(ctx context.Context, maker *pieceMaker, cores chan struc
 	}
 	close(s.done)
 	return nil
+}
+
+// storeShare makes some pieces on one core, and then hands them to the destination. It sets their entries, and the bytes that each took.
+func storeShare(ctx context.Context, maker *pieceMaker, cores cores, pieces []cutPiece, finds []store.Found, entries []index.Entry, added []int) error {
+	made := make([][]byte, len(pieces))
+	err := within(ctx, cores.working, func() error {
+		space := scratches.Get().(*scratch)
+		defer scratches.Put(space)
+		for i, p := range pieces {
+			ref, stored, err := maker.make(ctx, space, p, finds[i])
+			if err != nil || ctx.Err() != nil {
+				return cmp.Or(err, ctx.Err())
+			} else if stored != nil {
+				made[i] = append(piece.NewBuffer(len(stored))[:0], stored...)
+			}
+			entries[i], added[i] = index.Entry{Offset: p.offset, Length: uint32(p.length), Ref: ref}, len(stored)
+		}
+		return nil
+	})
+	for i := 0; i < len(made) && err == nil; i++ {
+		if made[i] != nil {
+			err = maker.to.Add(entries[i].Ref.Name, made[i], pieces[i].content)
+			piece.Recycle(made[i])
+		}
+	}
+	return err
 }
 
 // shareLength says how many pieces one core takes at a time. New ones cost twenty times as much as the rest, and come in
