@@ -3,9 +3,9 @@
 package piece
 
 import (
-	"sync"
-
 	libzstd "github.com/DataDog/zstd"
+
+	"swarmboot/internal/platform/freelist"
 )
 
 // HasLibzstd reports whether this program was built with a C compiler.
@@ -14,10 +14,10 @@ const HasLibzstd = true
 // libzstdLevel is the lowest that stores no more bytes than Zstd does; see journal/libzstd.md.
 const libzstdLevel = 3
 
-var libzstdEncoders = sync.Pool{New: func() any { return libzstd.NewCtx() }}
+var libzstdEncoders freelist.List[libzstd.Ctx]
 
 func appendLibzstd(stored, plain []byte) []byte {
-	encoder := libzstdEncoders.Get().(libzstd.Ctx)
+	encoder := libzstdEncoders.Get(libzstd.NewCtx)
 	defer libzstdEncoders.Put(encoder)
 	frame, err := encoder.CompressLevel(stored[len(stored):], plain, libzstdLevel)
 	if err != nil { // it found no memory

@@ -13,6 +13,7 @@ import (
 	"syscall"
 
 	"swarmboot/internal/image/piece"
+	"swarmboot/internal/platform/freelist"
 	"swarmboot/internal/platform/vfs"
 )
 
@@ -23,7 +24,9 @@ const (
 	widestGap = 64 << 10
 )
 
-var windows = sync.Pool{New: func() any { return new([windowBytes]byte) }}
+var windows freelist.List[*[windowBytes]byte]
+
+func newWindow() *[windowBytes]byte { return new([windowBytes]byte) }
 
 // An inspection reads copies from the device, since the page cache would hide rot. Nothing else shows a copy to be sound,
 // or clears it of suspicion. It is safe for concurrent use.
@@ -127,7 +130,7 @@ func (in *inspection) read(ctx context.Context, p *pack, copies entries, own []i
 	if err != nil {
 		return err
 	}
-	window := windows.Get().(*[windowBytes]byte)
+	window := windows.Get(newWindow)
 	defer windows.Put(window)
 	for singly := 0; len(own) > 0; {
 		first := copies[own[0]]
@@ -183,7 +186,7 @@ func alignUp(offset int64) int64   { return alignDown(offset + directAlignment -
 type unaligned struct{ vfs.File }
 
 func (u unaligned) ReadAt(p []byte, offset int64) (done int, _ error) {
-	window := windows.Get().(*[windowBytes]byte)
+	window := windows.Get(newWindow)
 	defer windows.Put(window)
 	for done < len(p) {
 		from := offset + int64(done)

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"runtime"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,6 +16,7 @@ import (
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/recipe"
 	"swarmboot/internal/image/store"
+	"swarmboot/internal/platform/freelist"
 )
 
 const (
@@ -98,7 +98,7 @@ type verifyBatch struct {
 	data    [verifyBatchBytes + piece.MaxStored]byte
 }
 
-var verifyBatches = sync.Pool{New: func() any { return new(verifyBatch) }}
+var verifyBatches freelist.List[*verifyBatch]
 
 // fill returns the bytes that it read. After an error, the batch has the pieces that came before it.
 func (s *verifyBatch) fill(stream io.Reader) (size int, err error) {
@@ -142,7 +142,7 @@ func receive(st *store.Store, writer *store.Writer, stream io.Reader, watcher Wa
 	adding.SetLimit(max(2, runtime.GOMAXPROCS(0)/2)) // one stream leaves cores for guests
 	waited, since := time.Duration(0), time.Now()
 	for bytes, pieces := 0, 0; bytes < commitBytes && pieces < commitPieces && failed.Err() == nil; {
-		s := verifyBatches.Get().(*verifyBatch)
+		s := verifyBatches.Get(func() *verifyBatch { return new(verifyBatch) })
 		size, err := s.fill(stream)
 		pieces += len(s.names)
 		for i, name := range s.names {
