@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -392,27 +391,15 @@ func TestAHostFetchesChangesDuringAPublishAndIsUnharmedIfThatIsAbandoned(t *test
 	})
 }
 
-var pagesOvertake = flag.Bool("pages-overtake", false, "let a first upload's pages overtake its pieces, which shows N3340")
-
-// pagesLast is an upload whose index pages cannot overtake the pieces that have left before them. A real one's can (N3340).
-type pagesLast struct{ *upload.Upload }
-
-func (u pagesLast) Add(name piece.Name, stored []byte, content store.Content) error {
-	if index.IsPage(stored) && !*pagesOvertake {
-		time.Sleep(time.Millisecond) // on the virtual clock, the origin has stored them by then
-	}
-	return u.Upload.Add(name, stored, content)
-}
-
 func TestHostsThatHaveBootedNothingFillThemselvesWithOneCopyOfAFirstUpload(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		f := newFarm(t)
 		hosts := f.racks()
-		image := randomImage(2) // which fills one batch, so all its pieces leave before its pages
+		image := randomImage(2)
 		client := must.Get(originclient.NewClient([]string{f.addr}, f.keys, keys.Publisher))
 		defer client.Close()
 		must.Get(publish.Run(t.Context(), publish.Config{Stream: bytes.NewReader(image), Name: "new", To: func(ctx context.Context) (publish.Destination, error) {
-			return pagesLast{must.Get(upload.Start(ctx, client, upload.Options{Audience: originapi.Followers}))}, nil
+			return upload.Start(ctx, client, upload.Options{Audience: originapi.Followers})
 		}}))
 		st := must.Get(store.Open(vfs.OS, f.store))
 		defer st.Close()

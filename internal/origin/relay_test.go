@@ -8,7 +8,9 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
+	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/publish"
 	"swarmboot/internal/image/store"
@@ -82,27 +84,58 @@ func TestARelayReportsItsPeersFullDisk(t *testing.T) {
 	})
 }
 
+// followPreviews checks a host in, and returns what it hears of uploads.
+func (r *rig) followPreviews(at *site) (_ <-chan originapi.Preview, leave func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var following sync.WaitGroup
+	joined, previews := make(chan struct{}), make(chan originapi.Preview, 8)
+	host := r.client(keys.Node, at)
+	host.SpeakFor(identity.Open(identity.Config{FS: crashfs.New(1), Path: "/host.json", Location: identity.Location{Addr: "host.invalid:1"}, Log: quiet,
+		VMs: func() []piece.Name { return nil }}))
+	join := sync.OnceFunc(func() { close(joined) })
+	following.Go(func() {
+		host.Follow(ctx, originclient.Follower{Self: grid.Member{Addr: "host.invalid:1", Rack: "r"}, Log: quiet,
+			Report:   func() (none originapi.Report) { return none },
+			OnRoster: func([]grid.Member) { join() }, OnImages: func([]store.Record) {},
+			OnPreview: func(p originapi.Preview) { previews <- p }})
+	})
+	<-joined
+	return previews, func() { cancel(); following.Wait() }
+}
+
+func TestHostsHearOfAPageOnlyOnceItsPiecesHaveArrived(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		previews, leave := r.followPreviews(r.origins[0])
+		defer leave()
+		send := func(name piece.Name, stored []byte) error {
+			s := r.client(keys.Publisher).OpenStream(t.Context(), r.origins[0].addr, originapi.PathUpload, originapi.Showing{Audience: originapi.Everyone, Upload: "u"}, func(error) {})
+			s.Count(name, store.Describe(must.Get(piece.Decode(nil, stored))))
+			must.Get(s.Write(originapi.AppendPiece(nil, name, stored)))
+			s.Close()
+			return s.Wait()
+		}
+		stored := piece.Raw.Encode(nil, randomImage(1, piece.BlockSize))
+		builder := index.NewBuilder(send)
+		must.Pass(t, builder.Add(index.Entry{Length: piece.BlockSize, Ref: piece.Ref{Name: piece.Sum(stored), Size: uint32(len(stored))}}))
+		must.Get(builder.FinishTree(piece.BlockSize))
+		time.Sleep(5 * time.Second)
+		if len(previews) > 0 {
+			t.Fatal("the host has heard of a page whose piece the origin lacks")
+		}
+		must.Pass(t, send(piece.Sum(stored), stored))
+		<-previews
+	})
+}
+
 // The peer sees only an origin as its caller, so the relay must judge the audience.
 func TestARelayShowsHostsOnlyWhatItsCallerMayShow(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 2)
 		r.publish("introduces-the-origins", tinyImage)
-		ctx, leave := context.WithCancel(t.Context())
-		var following sync.WaitGroup
-		defer following.Wait()
+		ctx := t.Context()
+		previews, leave := r.followPreviews(r.origins[1])
 		defer leave()
-		joined, previews := make(chan struct{}), make(chan originapi.Preview, 8)
-		host := r.client(keys.Node, r.origins[1])
-		host.SpeakFor(identity.Open(identity.Config{FS: crashfs.New(1), Path: "/host.json", Location: identity.Location{Addr: "host.invalid:1"}, Log: quiet,
-			VMs: func() []piece.Name { return nil }}))
-		join := sync.OnceFunc(func() { close(joined) })
-		following.Go(func() {
-			host.Follow(ctx, originclient.Follower{Self: grid.Member{Addr: "host.invalid:1", Rack: "r"}, Log: quiet,
-				Report:   func() (none originapi.Report) { return none },
-				OnRoster: func([]grid.Member) { join() }, OnImages: func([]store.Record) {},
-				OnPreview: func(p originapi.Preview) { previews <- p }})
-		})
-		<-joined
 
 		ring := must.Get(r.ring.IssueTo(keys.Holder{Role: keys.Contributor, Prefix: "rc"}))
 		job := must.Get(originclient.NewClient([]string{r.origins[0].addr, r.origins[1].addr}, ring, keys.Contributor))

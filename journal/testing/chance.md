@@ -6,7 +6,7 @@ It also read older tests for set-ups that [mending from hosts](../mending-from-h
 
 ## Finds
 
-**N3340, still open: an index page can overtake its pieces.** `TestHostsThatHaveBootedNothingFillThemselvesWithOneCopyOfAFirstUpload` failed in 8 of 141 runs,
+**N3340, since [fixed](../reading-beside-sending.md#pages-wait-for-their-pieces): an index page can overtake its pieces.** `TestHostsThatHaveBootedNothingFillThemselvesWithOneCopyOfAFirstUpload` failed in 8 of 141 runs,
 with up to 1.76 copies sent. The first guess was that the hosts had no links to each other yet. With the links up, 10 of 138 runs still failed.
 
 A trace of the scheduler showed that the origin refused pieces which a page had just announced. The root then dismissed its waiters, and each of them asked the origin.

@@ -24,11 +24,25 @@ func (s *Store) ReadIncoming(name piece.Name) ([]byte, bool) {
 	return nil, false
 }
 
+// HasIncoming reports whether ReadIncoming has a piece to read.
+func (s *Store) HasIncoming(name piece.Name) bool {
+	for writer := range s.writers.Range {
+		if writer.(*Writer).placeOf(name).pack != nil {
+			return true
+		}
+	}
+	return false
+}
+
+func (w *Writer) placeOf(name piece.Name) incoming {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.added[keyOf(name)]
+}
+
 // read returns unchecked bytes, or nil.
 func (w *Writer) read(name piece.Name) []byte {
-	w.mu.Lock()
-	at := w.added[keyOf(name)]
-	w.mu.Unlock()
+	at := w.placeOf(name)
 	if at.pack == nil {
 		return nil
 	}

@@ -95,8 +95,10 @@ func (u *Uploads) Relay(w http.ResponseWriter, r *http.Request) error {
 
 func (u *Uploads) receive(w http.ResponseWriter, r *http.Request, peers []*originclient.Client) error {
 	showing := showingOf(r)
+	see, end := u.watchUpload(showing)
+	defer end()
 	tally, err := originclient.RelayPieces(r.Context(), peers, showing, r.Body, func(pieces io.Reader) (uint64, error) {
-		return originapi.StorePieces(u.config.Store, pieces, originapi.Watcher{See: u.watchUpload(showing), Crowded: u.noteCrowded})
+		return originapi.StorePieces(u.config.Store, pieces, originapi.Watcher{See: see, Crowded: u.noteCrowded})
 	})
 	if err == nil {
 		_, _ = fmt.Fprint(w, tally) // fails only if the caller has gone
