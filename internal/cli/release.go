@@ -22,6 +22,7 @@ import (
 	"swarmboot/internal/origin/offline"
 	"swarmboot/internal/origin/originapi"
 	"swarmboot/internal/origin/originclient"
+	"swarmboot/internal/platform/goruntime"
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs"
@@ -180,6 +181,7 @@ func (c *releaseFlags) toOrigins(e *env, config publish.Config, options upload.O
 		var once sync.Once
 		options.Bootable = func(r store.Record) { once.Do(func() { e.sayBootable(r) }) }
 	}
+	goruntime.SpareThreads()
 	var u *upload.Upload
 	open := func(ctx context.Context) (_ publish.Destination, err error) {
 		remark := time.AfterFunc(remarkAfter, func() { e.log.Warn("waiting for the origins, which may be busy with a gc or with other publishes") })

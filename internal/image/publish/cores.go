@@ -2,7 +2,8 @@ package publish
 
 import (
 	"context"
-	"runtime"
+
+	"swarmboot/internal/platform/goruntime"
 )
 
 // leastCores keeps some reads and writes under way on a small machine.
@@ -16,7 +17,7 @@ type cores struct {
 }
 
 func newCores() cores {
-	count := max(min(runtime.GOMAXPROCS(0), runtime.NumCPU()), leastCores)
+	count := max(goruntime.Cores(), leastCores)
 	return cores{working: make(chan struct{}, count), making: make(chan struct{}, 2*count)}
 }
 
