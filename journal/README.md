@@ -227,6 +227,7 @@ Entries from before 0.7.0 name scripts in `test/known`. Those are now in `test/s
 | [landing-timeline](landing-timeline.md) | A trace of `landing` until guests attach, and a cheaper check of recipes' donors. | Yes, though `landing` still misses its target. |
 | [bootable-then-safe](bootable-then-safe.md) | A name is bound before the origins reread what it reuses, and its tags move afterwards. | Yes. |
 | [rereading](rereading.md) | One reading of reused pieces serves every publish. Origins share a release's, and it yields to guests by their latency. | Yes. Hosts' reading of their shares was built and taken out. |
+| [reading-beside-sending](reading-beside-sending.md) | A publisher reads on while pieces wait for the link, and uses recipes and the direct route only on full links. | Yes. |
 | [relay-or-direct](relay-or-direct.md) | An upload times both ways, and has origins relay its pieces only if that is quicker. | Yes. |
 | [mending-from-hosts](mending-from-hosts.md) | An origin fetches from the hosts what no origin has. | Yes. |
 | [early-publish](early-publish.md) | With `--early`, pieces wait in a spool on the publisher's disk, and origins pull what guests ask for. | Yes. |

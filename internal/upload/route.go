@@ -6,81 +6,102 @@ import (
 )
 
 const (
-	// lapBytes are sent in one way, and timed. They are enough to tell the two ways apart, whose speeds differ by half or more.
-	lapBytes = 16 << 20
-	// warmUpBytes come before a lap in a new way, since they only fill or drain the buffers on the path.
+	// A lap is sent in one way, and timed. It has lapBytes, and lasts for lapTime, which outlasts a burst of new pieces.
+	lapBytes, lapTime = 16 << 20, 200 * time.Millisecond
+	// warmUpBytes come before a lap in a new way, since they only fill the buffers on the path.
 	warmUpBytes = 8 << 20
-	// relayGain is how many times as fast relaying must be, since it takes the origins' outgoing links from the hosts.
-	relayGain = 1.3
-	// firstStay is the laps between the first trial and the second. Each further stay is stayGrowth times as long.
-	firstStay, stayGrowth = 16, 4
+	// fullLinks is the share of a lap for which batches must have waited for the links, if another way is to be tried.
+	fullLinks = 0.9
+	// relayGain is how many times as fast relaying must be on full links, since it takes the origins' outgoing ones from the hosts.
+	relayGain = 1.2
+	// shortStay is the laps from one trial to the next. It never grows for the direct way, which can lose half by a wrong verdict,
+	// and whose trials cost little. A relay that has kept its place stays twice as long as before.
+	shortStay = 20
 )
 
-// A route says whether the pieces that every origin lacks go to one, which relays them, or straight to each. Relaying gains only if
-// the publisher's own link is the limit, and nothing on this machine shows where the limit is. So the route times a lap in each way.
-// It begins by relaying, which at worst loses a quarter, where the other way can lose half. See journal/relay-or-direct.md.
+// A route says whether the pieces that every origin lacks go to one, which relays them, or straight to each. Relaying saves the
+// publisher's link and processors. The direct way gains only if the origins' links are the limit, and nothing on this machine shows
+// where the limit is. So while the links are full, the route times a lap in each way. See journal/relay-or-direct.md.
 //
-//	stay --the stay is over, unless the direct way keeps up--> trial of the other way --the quicker way--> stay
+//	stay --the stay is over, and the way is direct or the links are full--> trial of the other way --the better way--> stay
 type route struct {
-	mu     sync.Mutex
-	direct bool
-	left   int           // bytes until the lap ends; above lapBytes during the warm-up
-	began  time.Time     // when the warm-up or the last lap ended
-	behind bool          // the publisher has waited for the links since then
-	rival  time.Duration // during a trial, the last lap in the other way
-	stay   int           // laps before the next trial
-	next   int           // the stay after that trial
+	mu      sync.Mutex
+	direct  bool
+	writing map[bool]int // the batches that are being written, by whether they are relayed
+	stirred time.Time    // when that last changed
+	lap     lap
+	rival   float64 // during a trial, the pace of the last lap in the other way
+	stay    int     // laps before the next trial
+	stayed  int     // the length of the last stay
 }
 
-func newRoute() *route { return &route{left: lapBytes + warmUpBytes, next: firstStay} }
+type lap struct {
+	bytes      int           // negative during a warm-up
+	took, busy time.Duration // in all, and while a batch was being written
+}
 
+// pace is the links' time for a byte. It leaves out any wait for the publisher. Early in a lap, it is the least that it can become.
+func (l lap) pace() float64 { return float64(l.busy+1) / float64(max(l.bytes, lapBytes)) }
+
+func (l lap) isFull() bool { return float64(l.busy) >= fullLinks*float64(l.took) }
+
+func newRoute() *route {
+	return &route{writing: map[bool]int{}, stirred: time.Now(), lap: lap{bytes: -warmUpBytes}, stayed: shortStay}
+}
+
+// relays chooses the way of a batch that is about to be written. It must then be counted as passed.
 func (r *route) relays() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.count(!r.direct, 1)
 	return !r.direct
 }
 
-// waited notes that every batch is on its way, and the publisher has another.
-func (r *route) waited() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.behind = true
+func (r *route) count(relayed bool, batches int) {
+	since := time.Since(r.stirred)
+	r.stirred, r.lap.took = r.stirred.Add(since), r.lap.took+since
+	if r.writing[true]+r.writing[false] > 0 {
+		r.lap.busy += since
+	}
+	r.writing[relayed] += batches
 }
 
-// passed counts bytes that have left for every origin.
-func (r *route) passed(bytes int) {
+// passed counts bytes that have left for every origin. A warm-up lasts while batches of the other way share the links.
+func (r *route) passed(relayed bool, bytes int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	warming := r.left > lapBytes
-	r.left -= bytes
-	if warming {
-		if r.left <= lapBytes {
-			r.beginLap()
-		}
+	r.count(relayed, -1)
+	if relayed == r.direct {
+		return
+	} else if r.lap.bytes < 0 {
+		r.lap = lap{bytes: min(r.lap.bytes+bytes, -r.writing[r.direct])}
 		return
 	}
-	took := time.Since(r.began)
-	lost := r.rival > 0 && r.direct && r.behind && outruns(r.rival, took) // which may be plain before the lap's end
-	if r.left > 0 && !lost {
-		return
+	r.lap.bytes += bytes
+	lost := r.rival > 0 && r.direct && r.lap.pace() > relayGain*r.rival // which may be plain before the lap's end
+	if lost || r.lap.bytes >= lapBytes && r.lap.took >= lapTime {
+		r.endLap(lost)
 	}
+}
+
+func (r *route) endLap(lost bool) {
 	change := false
 	switch {
 	case r.rival > 0:
-		change = lost || !r.direct && !outruns(took, r.rival)
-		r.rival, r.stay, r.next = 0, r.next, r.next*stayGrowth
+		// A direct lap that left the links idle says nothing of their limit, so relaying comes back.
+		change = r.direct && (lost || !r.lap.isFull()) || !r.direct && r.lap.isFull() && r.rival <= relayGain*r.lap.pace()
+		r.stayed *= 2
+		if !change || !r.direct {
+			r.stayed = shortStay
+		}
+		r.rival, r.stay = 0, r.stayed
 	case r.stay > 0:
 		r.stay--
-	case !r.direct || r.behind:
-		change, r.rival = true, max(took, 1)
+	case r.direct || r.lap.isFull():
+		change, r.rival = true, r.lap.pace()
 	}
-	r.beginLap()
+	r.lap = lap{}
 	if change {
-		r.direct, r.left = !r.direct, lapBytes+warmUpBytes
+		r.direct, r.lap.bytes = !r.direct, -warmUpBytes
 	}
 }
-
-func (r *route) beginLap() { r.left, r.began, r.behind = lapBytes, time.Now(), false }
-
-// outruns reports whether a relayed lap was enough quicker than a direct one.
-func outruns(relayed, direct time.Duration) bool { return float64(direct) > relayGain*float64(relayed) }

@@ -10,21 +10,28 @@ import (
 type links struct{ relayed, direct, made float64 }
 
 // carry sends so many batches, and returns how many were relayed, and the time taken over that of the better way.
+// On full links, a batch has its way chosen while several before it are still being written.
 func (l links) carry(r *route, batches int) (relayed int, slowdown float64) {
-	at := func(rate float64) time.Duration { return time.Duration(batchBytes * 1e3 / min(rate, l.made)) }
+	at := func(rate float64) time.Duration { return time.Duration(batchBytes * 1e3 / rate) }
 	began := time.Now()
-	for range batches {
+	var writing []bool
+	for passed := range batches {
+		if len(writing) == 0 {
+			writing = append(writing, r.relays())
+		}
 		rate := l.direct
-		if r.relays() {
+		if writing[0] {
 			rate, relayed = l.relayed, relayed+1
 		}
-		if rate < l.made {
-			r.waited()
+		for rate < l.made && len(writing) < min(3, batches-passed) {
+			writing = append(writing, r.relays())
 		}
 		time.Sleep(at(rate))
-		r.passed(batchBytes)
+		r.passed(writing[0], batchBytes)
+		time.Sleep(at(l.made) - at(rate))
+		writing = writing[1:]
 	}
-	return relayed, float64(time.Since(began)) / float64(time.Duration(batches)*at(max(l.relayed, l.direct)))
+	return relayed, float64(time.Since(began)) / float64(time.Duration(batches)*at(min(l.made, max(l.relayed, l.direct))))
 }
 
 var (
@@ -32,7 +39,7 @@ var (
 	slowOrigins   = links{relayed: 45, direct: 60, made: 500}
 )
 
-func TestPiecesAreRelayedOnlyIfThePublishersLinkIsTheLimit(t *testing.T) {
+func TestPiecesGoDirectlyOnlyIfTheOriginsLinksAreTheLimit(t *testing.T) {
 	const batches = 500
 	for name, c := range map[string]struct {
 		links
@@ -41,7 +48,8 @@ func TestPiecesAreRelayedOnlyIfThePublishersLinkIsTheLimit(t *testing.T) {
 		"the publisher's link":           {slowPublisher, true},
 		"the origins' links":             {slowOrigins, false},
 		"the origins' links, either way": {links{relayed: 60, direct: 60, made: 500}, false},
-		"the publisher's processors":     {links{relayed: 1000, direct: 500, made: 100}, false},
+		"the publisher's processors":     {links{relayed: 1000, direct: 500, made: 100}, true},
+		"both of the publisher's":        {links{relayed: 120, direct: 60, made: 115}, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			relayed, slowdown := c.carry(newRoute(), batches)

@@ -40,6 +40,8 @@ type transfer struct {
 	relays     chan *originclient.Stream // those not being written to; nil if the origins pass nothing on
 	route      *route                    // says when to use them
 	recipes    *recipes                  // nil unless pieces may go as recipes
+	writing    chan struct{}             // the batches that are being written. They are few, so that a change of route soon shows
+	queued     atomic.Int64              // the bytes of those, and of those that wait to be
 	sending    sync.WaitGroup            // batches
 	free       chan *batch
 	sent       atomic.Int64
@@ -66,7 +68,8 @@ func (b *batch) add(name piece.Name, stored []byte, content store.Content) {
 // With relay, a piece that all origins lack may go to one, which passes it on.
 func startTransfer(ctx context.Context, q originclient.Quorum, options Options, relay bool) (*transfer, error) {
 	u := &transfer{dropouts: dropouts{quorum: q, least: options.Least, dropped: map[string]bool{}, ends: map[string][]context.CancelFunc{}},
-		origins: q.Origins(), route: newRoute(), filling: &batch{}, batchBytes: batchBytes, free: make(chan *batch, offers+recipeOffers+1)}
+		origins: q.Origins(), route: newRoute(), filling: &batch{}, batchBytes: batchBytes,
+		writing: make(chan struct{}, len(q.Origins())+1), free: make(chan *batch, offers+recipeOffers+1)}
 	for range offers {
 		u.free <- &batch{}
 	}
@@ -176,9 +179,6 @@ func (u *transfer) flush() {
 		}
 		u.free <- &batch{b.contents[:0], b.names[:0], b.frames[:0], b.data[:0]}
 	})
-	if len(u.free) == 0 {
-		u.route.waited()
-	}
 	u.filling = <-u.free
 }
 
@@ -201,10 +201,13 @@ func (u *transfer) send(b *batch) error {
 			newBytes += len(frame)
 		}
 	}
+	defer u.recipes.watch(u.queued.Add(int64(newBytes)))()
+	defer u.queued.Add(-int64(newBytes))
+	u.writing <- struct{}{}
+	defer func() { <-u.writing }()
 	relay := u.relays != nil && u.route.relays()
 	relayed := func(i int) bool { return relay && allLack[i] }
-	defer u.route.passed(newBytes)
-	defer u.recipes.watch()()
+	defer u.route.passed(relay, newBytes)
 	var writing sync.WaitGroup
 	defer writing.Wait()
 	for o := range u.origins {

@@ -34,7 +34,7 @@ type Options struct {
 	// Recipes lets new pieces of the default codec leave out the blocks that the origins have, if RereadLater is in effect.
 	// If one does not give its piece, the upload fails in the same way.
 	Recipes bool
-	// SlowLinks begins with recipes, and does not wait until a batch has been slow. It is for tests, whose links have no speed.
+	// SlowLinks tries recipes for every batch, and does not wait until one has been slow. It is for tests, whose links have no speed.
 	SlowLinks bool
 	// Early binds the name before the pieces are sent, so guests boot during the upload. It is off by default, since their reads
 	// then wait for a publisher that has died. Turn it on if much of an image is new, or the link is slow. See journal/early-publish.md.
