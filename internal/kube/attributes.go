@@ -18,17 +18,20 @@ import (
 const kubeletPrefix = "csi.storage.k8s.io/"
 
 // pod is whom a volume is for.
-type pod struct{ namespace, name string }
+type pod struct {
+	namespace, name string
+	folder          string // the kubelet's, which lasts as long as the pod
+}
 
 // podOf returns the pod that the kubelet has named. A kubelet whose CSIDriver lacks podInfoOnMount names none, and passes on whatever the
 // pod's author claims. But the kubelet always puts the pod's UID in the target's path, and no author knows that UID beforehand.
 func podOf(attributes map[string]string, target string) (pod, error) {
-	p := pod{attributes[kubeletPrefix+"pod.namespace"], attributes[kubeletPrefix+"pod.name"]}
-	uid := attributes[kubeletPrefix+"pod.uid"]
-	if p.namespace == "" || uid == "" || strings.Contains(uid, "/") || !strings.Contains(target, "/pods/"+uid+"/volumes/") {
+	namespace, uid := attributes[kubeletPrefix+"pod.namespace"], attributes[kubeletPrefix+"pod.uid"]
+	kubelet, _, found := strings.Cut(target, "/pods/"+uid+"/volumes/")
+	if namespace == "" || strings.Contains(uid, "/") || !found {
 		return pod{}, errors.New("the kubelet did not name the volume's pod: set podInfoOnMount in the CSIDriver " + Name)
 	}
-	return p, nil
+	return pod{namespace, attributes[kubeletPrefix+"pod.name"], kubelet + "/pods/" + uid}, nil
 }
 
 // isInline reports whether a volume is part of its pod, as opposed to a PersistentVolume.

@@ -17,6 +17,7 @@ import (
 type volume struct {
 	ID         string            `json:"id"`
 	Target     string            `json:"target"`
+	PodFolder  string            `json:"pod_folder"`
 	VM         string            `json:"vm"`
 	ReadOnly   bool              `json:"read_only"`
 	Attributes map[string]string `json:"attributes"`

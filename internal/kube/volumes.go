@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"maps"
 	"os"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -57,7 +56,7 @@ func (vs *volumes) publish(ctx context.Context, p pod, v volume) error {
 		}
 		return vs.restore(ctx, p, *known, a)
 	}
-	v.VM = vmName(p, v.Target)
+	v.VM, v.PodFolder = vmName(p, v.Target), p.folder
 	if err := vs.records.save(v); err != nil {
 		return err
 	}
@@ -160,8 +159,8 @@ func (vs *volumes) sweep(ctx context.Context) {
 	}
 }
 
-// isForgotten holds only on evidence. The kubelet makes a target's folder before it asks for the volume, and removes it once it has done with that.
+// isForgotten holds only on evidence. The volume's own folder is none, since the kubelet removes that after a call that failed, and then tries again.
 func isForgotten(v volume) bool {
-	_, err := os.Lstat(filepath.Dir(v.Target))
+	_, err := os.Lstat(v.PodFolder)
 	return errors.Is(err, fs.ErrNotExist)
 }

@@ -117,6 +117,6 @@ restart_kubelet() {
 # show_cluster is for a failure.
 show_cluster() {
 	kubectl get pods -A -o wide
-	kubectl get events -A --field-selector type=Warning | tail -n 20
+	kubectl get events -A --field-selector type=Warning,reason!=MissingClusterDNS | tail -n 20
 	tail -n 15 /var/log/pods/*/*/*.log $work/logs/{kubelet,origin}.log
 }

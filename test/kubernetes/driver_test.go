@@ -104,7 +104,7 @@ func TestADiskOutlastsItsNodeItsDriverAndItsHost(t *testing.T) {
 
 	h.publishImage("a-2", "--tag", "stable")
 	h.run("rm", "a-1")
-	h.run("gc")
+	h.run("gc", "--grace", "0")
 	h.driver.end(syscall.SIGKILL)
 	h.killNode()
 	h.unmountAll(h.kubelet)
@@ -282,9 +282,10 @@ func TestTheDriverEndsOnlyTheVolumesThatTheKubeletHasForgotten(t *testing.T) {
 	waiting.write(written)
 	h.driver.end(syscall.SIGKILL)
 	h.unmountAll(h.kubelet)
-	must.Pass(t, os.RemoveAll(filepath.Dir(forgotten.TargetPath)))
+	must.Pass(t, os.RemoveAll(filepath.Join(forgotten.TargetPath, "../../..")), os.RemoveAll(filepath.Dir(waiting.TargetPath))) // as after a call that failed
 	h.startDriver()
 	patiently.Until(t, "one disk is left", func() bool { return len(h.disks()) == 1 })
+	must.Pass(t, os.Mkdir(filepath.Dir(waiting.TargetPath), 0o750))
 	waiting.publish().expect(written, 0)
 
 	h.killNode()
