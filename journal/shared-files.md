@@ -69,8 +69,20 @@ a wait before each attach in an outage. So an origin's answer says whether there
 
 [The performance page](../docs/performance.md#one-guests-disk) has the cost of page faults.
 
+A real Linux guest of 256 MiB was resumed under emulation, on four cores of a busy machine, and timed until its shell answered. The kernel reads
+128 KiB around each fault, and a smaller window was expected to save time and bytes. It saved no time, so the kernel's own stays.
+
+| Window | Reads | Pieces fetched, s (6 runs) | Pieces on the host, s (6 runs) | MB that a host fetched in a replayed storm (1 run) |
+|---|---|---|---|---|
+| 128 KiB | 200 | 0.26 to 0.31 | 0.22 to 0.25 | 37.6 |
+| 64 KiB | 270 | 0.25 to 0.28 | 0.21 to 0.24 | |
+| 32 KiB | 400 | 0.27 to 0.28 | 0.22 to 0.24 | 34.5 |
+| 16 KiB | 550 | 0.27 to 0.29 | 0.22 to 0.24 | 33.6 |
+
+A guest that found its pages cached took 0.18 to 0.21 s, so faults cost a host's first guest about 40 ms. The node spent 10 ms of that.
+
 ## Not built
 
-- **Keeping the pages after the last job.** It would save a lone job's refaults, but the node cannot unmount, so each idle host would be left with a
+- **Keeping the pages after the last job.** It would save a lone job those 40 ms, but the node cannot unmount, so each idle host would be left with a
   dead mount. An attached VM keeps them.
 - **Pushing the plan's pages into the page cache** while the hypervisor starts. A plan has pieces, and not their offsets.
