@@ -43,6 +43,37 @@ propagate. `open_tree` and `mount_setattr` make it read-only before it is attach
 The kubelet writes the pod's namespace over an author's attribute of that name, but only if the CSIDriver has `podInfoOnMount`. Without it an author could
 claim any namespace. The driver therefore also wants the pod's UID, and looks for that in the target's path. An author cannot know it beforehand.
 
+## Snapshots
+
+A pod has no control socket, so `swarmboot run` cannot resume for it. `swarmboot-csi run` uses the same code with only the volume. Two things were missing.
+
+- **Whether the disk is unwritten.** A container that restarts finds a written disk, and the saved memory would corrupt it. A marker that the wrapper
+  writes in the pod would be lost with `/tmp`, and would not know of another container's writes. A marker from the node would have to be durable before the first
+  write is answered. So the disk answers to a second NBD name for as long as it is unwritten, which needs no state.
+- **Which drive is the snapshot's.** The resume knows its disk by the socket's last name, which is unique on a host, but is `disk.sock` in every volume. With two
+  volumes, the memory could have started on the other's disk. The wrapper therefore gives QEMU a link with a name of its own.
+
+The parts are mounted read-only, because pods of different teams share their pages. QEMU before 8.2 opens even private memory for writing, so it cannot resume in a pod.
+
+## A wrong guess about the sweep
+
+The first sweep ended a volume once the folder around its target had gone. The kubelet, as recalled from its source, also removes that folder after a call
+that failed for good, and then tries again. After a restart of the host, one failed mount could so have cost a live pod its written disk. The sweep now waits for the
+pod's own folder to go.
+
+## Times
+
+These are milliseconds from the return of `kubectl apply` until the pod's container has a log, with a real kubelet on four cores of a busy machine (e29912de).
+The three kinds took turns.
+
+| The pod's volume | Five runs |
+|---|---|
+| `emptyDir` | 404, 382, 382, 385, 384 |
+| A fresh disk of 1 MiB | 383, 391, 410, 390, 393 |
+| A fresh disk of 64 GiB, with 1 GiB of data | 397, 384, 394, 394, 391 |
+
+The driver's own 7 ms hardly show in the kubelet's time, so nothing was tuned. The driver had 23 MB resident, and the holder 19 MB. The image has 21 MB.
+
 ## Tests
 
 csi-sanity publishes a volume only through a driver that can create one, so the test puts a stand-in controller before the real node service.
