@@ -275,6 +275,7 @@ Entries from before 0.7.0 name scripts in `test/known`. Those are now in `test/s
 | [roots-of-gc](roots-of-gc.md) | `gc` has one set of roots, to which every user of an image adds itself. | Yes. |
 | [labels](labels.md) | Labels stay off the records that hosts get, sizes are worked out on demand, and a repeated `tag --back` undoes nothing more. | Yes. |
 | [backups](backups.md) | A backup copies packs with no lock, keeps `gc` away for the last few, and is always a new folder. | Yes. |
+| [backups-in-a-bucket](backups-in-a-bucket.md) | A bucket has objects that never change and a manifest for each backup, with no lock, and the store's own check reads it back. | Yes. |
 | [copied-logs](copied-logs.md) | A member notices that its store is a copy, and a backup answers only the farm's own key. | Yes. |
 | [seats-have-holders](seats-have-holders.md) | A seat belongs to a store or a socket, and in a pair it goes to another machine only by `replace`. | Yes. |
 | [many-names](many-names.md) | Records stay in memory and are reviewed in turn, origins exchange differences, and releases keep samples for the guess of a parent. | Yes. |

@@ -45,6 +45,9 @@ Only the chosen design was built.
 A backup to a folder deletes nothing, but an origin that writes one every minute must. [The rules](../docs/formats/bucket.md#sharing-and-deleting) count a backup's age from
 when it stopped being the last. Counting from its own time would delete the only earlier backup after a long pause, just as another backup relied on it.
 
+At first a backup relied only on the last one. But the manual gives every machine one config file, and two origins have different packs, so two that took turns would have sent
+everything each time. A backup's ID now names its store.
+
 **An empty origin must not bury its own backups.** After a disk's loss, systemd starts the origin on an empty folder with the same setting. Its backups would be the newest, and two
 weeks later the real ones would be pruned. So a manifest names its farm. Restoring at the start by itself was rejected, since a start would then depend on the bucket, and
 an origin that is emptied on purpose would come back.

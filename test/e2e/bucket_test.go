@@ -207,6 +207,8 @@ func (b bucketUser) sendsOnlyWhatIsNew() {
 		b.t.Errorf("the first backup is %+v, and the next %+v, which read %d bytes back", first, same, b.s3.BytesRead()-read)
 	}
 	b.add("rc2")
+	b.run("publish rc1.raw --name rc1 --store other --origins none") // as another origin of the farm would have it
+	b.run("backup --store other --out " + b.to)
 	if next := b.backUp(); next.Images != 2 || next.Copied > 4*mib || next.Reused < 2*mib {
 		b.t.Errorf("after a release: %+v", next)
 	}

@@ -3,18 +3,19 @@ package offsite
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/offline"
 	"swarmboot/internal/platform/bucket"
+	"swarmboot/internal/platform/lazy"
 	"swarmboot/internal/platform/retry"
 	"swarmboot/internal/platform/vfs"
 )
@@ -58,7 +59,13 @@ func backUp(ctx context.Context, dir string, folder *bucket.Folder, options Opti
 	if err != nil {
 		return done, err
 	}
-	began := time.Now().UTC()
+	began, source := time.Now().UTC(), sourceOf(dir)
+	if own, exists := ownBase(earlier, source, began); exists {
+		last, err = readManifest(ctx, folder, own.Object)
+		if err != nil && !errors.Is(err, errDamaged) {
+			return done, err
+		}
+	}
 	objects, err := listObjects(ctx, folder)
 	if err != nil {
 		return done, err
@@ -99,7 +106,7 @@ func backUp(ctx context.Context, dir string, folder *bucket.Folder, options Opti
 	}
 	m.Farm, m.Files = offline.FarmOf(scratch), files
 	done.Out, done.Copied, done.Reused = folder.String(), done.Copied+copied, done.Reused+reused
-	done.ID = fmt.Sprintf("%010d-%s-%s", number, began.Format(timeForm), randomPart())
+	done.ID = fmt.Sprintf("%010d-%s-%s-%s", number, began.Format(timeForm), source, randomPart())
 	if flaws == nil {
 		return done, m.write(ctx, folder, manifestsPrefix+done.ID)
 	}
@@ -136,31 +143,53 @@ func survey(ctx context.Context, folder *bucket.Folder, farm catalog.FarmID) (ba
 	return backups, last, nil
 }
 
+// sourceOf tells apart the stores that share a folder.
+func sourceOf(dir string) string {
+	host, _ := os.Hostname() // a wrong source only has more sent
+	dir, _ = filepath.Abs(dir)
+	sum := sha256.Sum256([]byte(host + ":" + dir))
+	return fmt.Sprintf("%x", sum[:4])
+}
+
+// ownBase returns a store's own last backup, if another store's have followed it, and too lately for it to be pruned soon.
+// Each origin has packs of its own, so two that took turns would otherwise send everything each time.
+func ownBase(backups []Backup, source string, now time.Time) (_ Backup, exists bool) {
+	whole := wholeOnes(backups)
+	for i, b := range slices.Backward(whole) {
+		if b.source == source {
+			return b, i < len(whole)-1
+		} else if now.Sub(b.Modified) > MinKeep-longestBeside-clockSlack {
+			break
+		}
+	}
+	return Backup{}, false
+}
+
 // checkNotOvertaken fails if pruning may come to delete what an attempt relies on.
 func checkNotOvertaken(ctx context.Context, folder *bucket.Folder, earlier []Backup, began time.Time) error {
-	if time.Since(began) < MinKeep/2 { // began has no monotonic reading, so a suspended machine's time counts
+	if time.Since(began) < longestBeside { // began has no monotonic reading, so a suspended machine's time counts
 		return nil
 	}
 	now, err := List(ctx, folder)
 	if slices.ContainsFunc(wholeOnes(now), func(b Backup) bool { return !slices.Contains(earlier, b) }) {
-		return retry.Later(errors.New("the backup has taken over a day, and another has ended meanwhile: run it again"))
+		return retry.Later(errors.New("the backup has taken over 12 hours, and another has ended meanwhile: run it again"))
 	}
 	return err
 }
 
-const scratchPrefix = "swarmboot-backup-"
+// isScratch matches no name that a user would give a backup in a folder.
+var isScratch = lazy.Matcher(`^\.swarmboot-bucket-scratch-[0-9]+$`)
 
 // makeScratch returns an empty folder, and deletes those of backups that were killed.
 func makeScratch() (dir string, remove func(), _ error) {
 	others, _ := os.ReadDir(os.TempDir()) // MkdirTemp tells of a failure
 	for _, other := range others {
 		dir := filepath.Join(os.TempDir(), other.Name())
-		if other.IsDir() && strings.HasPrefix(other.Name(), scratchPrefix) && strings.HasSuffix(other.Name(), incompleteSuffix) &&
-			store.CheckExists(vfs.OS, dir) == nil && !store.Claimed(vfs.OS, dir) { // It is claimed before it becomes a store.
+		if other.IsDir() && isScratch(other.Name()) && store.CheckExists(vfs.OS, dir) == nil && !store.Claimed(vfs.OS, dir) { // It is claimed before it becomes a store.
 			_ = os.RemoveAll(dir) // it may be another user's
 		}
 	}
-	dir, err := os.MkdirTemp("", scratchPrefix+"*"+incompleteSuffix)
+	dir, err := os.MkdirTemp("", ".swarmboot-bucket-scratch-*")
 	if err != nil {
 		return "", nil, fmt.Errorf("a backup to a bucket needs a scratch folder, which TMPDIR can name: %w", err)
 	}

@@ -36,7 +36,7 @@ const (
 
 // A prefix may have other uses, so only a key of these forms is ever read or deleted.
 var (
-	manifestForm = lazy.Regexp(`^backups/([0-9]{10})-([0-9]{8}T[0-9]{6}\.[0-9]{3}Z)-[a-z2-7]{8}(\.incomplete)?$`)
+	manifestForm = lazy.Regexp(`^backups/([0-9]{10})-([0-9]{8}T[0-9]{6}\.[0-9]{3}Z)-([0-9a-f]{8})-[a-z2-7]{8}(\.incomplete)?$`)
 	isObject     = lazy.Matcher(`^objects/[0-9a-f]{64}-[a-z2-7]{8}$`)
 )
 
@@ -74,6 +74,7 @@ type Backup struct {
 	Began time.Time `json:"began"`
 	Whole bool      `json:"whole"`
 
+	source        string
 	number        uint64
 	bucket.Object `json:"-"`
 }
@@ -84,7 +85,7 @@ func List(ctx context.Context, folder *bucket.Folder) ([]Backup, error) {
 	backups := []Backup{}
 	for _, object := range listing {
 		if parts := manifestForm().FindStringSubmatch(object.Name); parts != nil {
-			b := Backup{ID: strings.TrimPrefix(object.Name, manifestsPrefix), Whole: parts[3] == "", Object: object}
+			b := Backup{ID: strings.TrimPrefix(object.Name, manifestsPrefix), Whole: parts[4] == "", source: parts[3], Object: object}
 			b.number, _ = strconv.ParseUint(parts[1], 10, 64) // it has ten digits
 			b.Began, _ = time.Parse(timeForm, parts[2])       // it is only shown
 			backups = append(backups, b)

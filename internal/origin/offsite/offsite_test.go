@@ -62,6 +62,19 @@ func TestAnAttemptReliesOnNothingThatPruningMayDelete(t *testing.T) {
 	}
 }
 
+func TestAStoreGoesOnFromItsOwnBackupOnlyWhileThatCannotExpire(t *testing.T) {
+	for want, ages := range map[bool][]int{true: {30, 1, 0}, false: {30, 2, 0}} {
+		backups := aged(ages...)
+		backups[0].source = "own"
+		if base, exists := ownBase(backups, "own", noon); exists != want || exists && base != backups[0] {
+			t.Errorf("among %v it takes %v", ages, base)
+		}
+		if gone, _ := expired(backups, noon.Add(longestBeside), MinKeep); want && len(gone) > 0 {
+			t.Errorf("among %v its base expires meanwhile", ages)
+		}
+	}
+}
+
 func packed(text string) *bytes.Buffer {
 	buffer := new(bytes.Buffer)
 	packer := gzip.NewWriter(buffer)
@@ -78,7 +91,7 @@ func TestAManifestOfVersion1Opens(t *testing.T) {
 	if m.Farm != "f" || !m.Checked.Equal(noon) || string(m.Files[0].Data) != "{}" || m.Files[0].Mode != 0o600 || m.Files[1].Object != object || m.Files[1].Size != 7 {
 		t.Errorf("got %+v", m)
 	}
-	if !manifestForm().MatchString("backups/0000000001-20270110T120753.414Z-t5udfadi") {
+	if !manifestForm().MatchString("backups/0000000001-20270110T120753.414Z-0a1b2c3d-t5udfadi") {
 		t.Error("its name is not known")
 	}
 }

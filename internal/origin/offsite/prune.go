@@ -10,8 +10,12 @@ import (
 )
 
 const (
-	// MinKeep is twice the time for which a backup may run beside others.
+	// MinKeep is the least time for which a backup stays once a later one exists.
 	MinKeep = 48 * time.Hour
+	// longestBeside is for how long a backup may run beside others.
+	longestBeside = 12 * time.Hour
+	// clockSlack is far more than the difference between the clocks at which a server refuses a signature.
+	clockSlack = 2 * time.Hour
 	// prunePeriod gathers the deletions, since each round reads every manifest that stays.
 	prunePeriod = 24 * time.Hour
 )
