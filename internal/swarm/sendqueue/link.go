@@ -293,8 +293,11 @@ func (l *Link) got(now, stamp time.Duration) {
 	l.charge(-oldest.charge)
 	l.setStalled(l.overdue(now))
 	back := l.wayBack.Queued(now, stamp)
+	standing := l.queue.standingBack(back)
 	if oldest.idle { // TCP's own acks wait on the way back too, which makes the way out look long. In a storm, no queue may hide behind that.
 		back += min(slowStartTrips*back, maxSlowStart)
+	} else {
+		back = standing
 	}
 	l.queue.window.Observe(now, l.path.Queued(now-oldest.at)-back, l.path.Shortest())
 	l.queue.grant()

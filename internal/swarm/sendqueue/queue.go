@@ -18,6 +18,8 @@ const (
 	// stallTime is how long a link may hold its part of the window up before it stops counting against the others.
 	// It is far above a round trip, and is the least time after which a host suspects a peer.
 	stallTime = 100 * time.Millisecond
+	// standingAcks is how many acks in a row show that the way back has a queue. It is a round of the window.
+	standingAcks = 16
 )
 
 // Queue holds what all of a server's links are waiting for.
@@ -30,6 +32,9 @@ type Queue struct {
 	// turns has, for each urgency of prefetch, the links that wait for the window, next first.
 	turns [piece.Urgencies][]*Link
 	owing []*Link // includes every link that has a part of the window
+
+	backs [standingAcks]time.Duration // how long the latest acks queued on their way here
+	acks  int
 }
 
 // New returns an empty queue.
@@ -53,6 +58,15 @@ func (q *Queue) NeedsTick() bool { return len(q.owing) > 0 }
 func (q *Queue) Tick(now time.Duration) {
 	q.owing = slices.DeleteFunc(q.owing, func(l *Link) bool { return !l.check(now) })
 	q.grant()
+}
+
+// standingBack takes how long an ack queued, and returns the part that all of the latest did, as they do behind an upload.
+// A lone late ack is no such sign. The server was then short of a processor, and the way out had emptied only for that reason.
+// See journal/spare-threads.md.
+func (q *Queue) standingBack(back time.Duration) time.Duration {
+	q.backs[q.acks%standingAcks] = back
+	q.acks++
+	return slices.Min(q.backs[:])
 }
 
 // holdsBack reports whether any prefetch waits for the window.

@@ -219,6 +219,7 @@ func TestOnlyAQueueOnTheWayOutShrinksTheWindow(t *testing.T) {
 		out, back time.Duration
 		clock     func(time.Duration) time.Duration // the caller's
 		bulk      bool
+		stumbles  bool // now and then the server is late for an ack, and the way out has emptied meanwhile
 		shrinks   bool
 	}{
 		"on the way out":           {out: queue, clock: pace.Stamp, shrinks: true},
@@ -229,6 +230,8 @@ func TestOnlyAQueueOnTheWayOutShrinksTheWindow(t *testing.T) {
 		"both ways, beyond that":      {out: 2 * queue, back: queue / 2, clock: pace.Stamp, shrinks: true},
 		"both ways, and long":         {out: 4 * queue, back: 2 * queue, clock: pace.Stamp, shrinks: true},
 		"both ways, in a storm":       {out: queue, back: queue, clock: pace.Stamp, bulk: true, shrinks: true},
+		"back, in a storm":            {back: queue, clock: pace.Stamp, bulk: true},
+		"out, from a busy server":     {out: queue, clock: pace.Stamp, bulk: true, stumbles: true, shrinks: true},
 		"back, from 0.6.0":            {back: queue, clock: func(time.Duration) time.Duration { return 0 }, shrinks: true},
 		"out, to a clock that drags":  {out: queue, clock: func(t time.Duration) time.Duration { return pace.Stamp(t - t/10_000) }, shrinks: true},
 	} {
@@ -252,7 +255,10 @@ func TestOnlyAQueueOnTheWayOutShrinksTheWindow(t *testing.T) {
 			trip(0, 0)
 		}
 		before := q.window.Bytes
-		for range 100 {
+		for i := range 100 {
+			if c.stumbles && i%8 == 0 {
+				trip(0, queue)
+			}
 			trip(c.out, c.back)
 		}
 		if shrank := q.window.Bytes < before; shrank != c.shrinks {
