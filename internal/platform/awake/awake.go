@@ -5,14 +5,13 @@ package awake
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"log/slog"
 	"os"
 	"strings"
 	"sync/atomic"
 	"time"
-
-	"github.com/prometheus/procfs"
 
 	"swarmboot/internal/platform/retry"
 )
@@ -43,13 +42,12 @@ func IdleProcessors() func() int {
 		if time.Since(at) < period { // the kernel counts in ticks of 10 ms
 			return latest
 		}
-		proc, err := procfs.NewDefaultFS()
-		if err != nil {
+		was, since := idle, at
+		uptime, _ := os.ReadFile("/proc/uptime") // /proc/stat has the same sum, but lists every processor and interrupt with it
+		if _, err := fmt.Sscan(string(uptime), new(float64), &idle); err != nil {
 			return 0
 		}
-		stat, _ := proc.Stat() // a failure leaves it zero
-		was, since := idle, at
-		idle, at = stat.CPUTotal.Idle+stat.CPUTotal.Iowait, time.Now()
+		at = time.Now()
 		latest = int(max(0, idle-was) / at.Sub(since).Seconds())
 		return latest
 	}
