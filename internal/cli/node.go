@@ -113,6 +113,7 @@ func (c *nodeCommand) Run(e *env) (err error) {
 	go pressure.Watch(e.ctx, awake.FitTurns, func(wait time.Duration) {
 		processors.SetWait(wait)
 		processors.SetBusy(pressure.Busy())
+		processors.SetShared(pressure.Shared())
 	})
 	goruntime.Collector(budget.Heap())
 	go goruntime.ReturnMemory(e.ctx)

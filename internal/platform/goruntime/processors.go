@@ -44,6 +44,9 @@ func Dedicated() int { return int(dedicated.Load()) }
 // Half of the threads may wait for requests unseen by Go's scheduler. While there are cores for every guest and its server, that is one
 // for each disk. With more disks, none may spin for a connection, and their number follows the work alone.
 // journal/dense-hosts.md has the figures.
+//
+// Go wakes an idle thread to look for work whenever another finds some. On shared processors that takes the time from a third party,
+// so the node then keeps only as many threads beside the waiting ones as it keeps processors busy. See journal/spare-threads.md.
 type Processors struct {
 	most, cores int
 
@@ -51,6 +54,7 @@ type Processors struct {
 	disks   int
 	forWork int // twice the processors that were last seen busy, or up to twice as many again
 	crowded bool
+	shared  bool
 }
 
 // NewProcessors allows no more threads than most.
@@ -82,6 +86,14 @@ func (p *Processors) SetBusy(busy int) {
 	p.fit()
 }
 
+// SetShared takes whether the node shares its processors with others that keep them busy.
+func (p *Processors) SetShared(shared bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.shared = shared
+	p.fit()
+}
+
 // fit needs p.mu.
 func (p *Processors) fit() {
 	wanted := max(leastThreads, 2*p.disks, p.forWork)
@@ -89,12 +101,15 @@ func (p *Processors) fit() {
 		wanted = max(leastDenseThreads, p.forWork)
 	}
 	threads := min(wanted, p.most, max(leastThreads, p.cores))
+	spare := threads
 	switch {
 	case os.Getenv("GOMAXPROCS") != "":
-		threads = p.cores
+		threads, spare = p.cores, p.cores
 	case p.crowded:
 		threads = 1
+	case p.shared:
+		spare = max(1, p.forWork/2)
 	}
-	runtime.GOMAXPROCS(threads)
+	runtime.GOMAXPROCS(min(threads, threads/2+spare))
 	share(threads, p.disks)
 }

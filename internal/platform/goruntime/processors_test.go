@@ -54,3 +54,20 @@ func TestABusyNodeGetsMoreThreadsAndGivesThemBackLate(t *testing.T) {
 		}
 	}
 }
+
+func TestOnSharedProcessorsOnlyTheWorkGetsThreadsBesideThoseThatWait(t *testing.T) {
+	t.Setenv("GOMAXPROCS", "")
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(16))
+	processors := NewProcessors(100)
+	for _, step := range []struct {
+		shared                       bool
+		disks, busy, threads, unseen int
+	}{{true, 2, 0, 3, 2}, {true, 2, 1, 3, 2}, {true, 6, 1, 7, 6}, {true, 6, 3, 9, 6}, {true, 2, 5, 10, 5}, {false, 2, 0, 4, 2}} {
+		processors.SetShared(step.shared)
+		processors.SetDisks(step.disks)
+		processors.SetBusy(step.busy)
+		if got := runtime.GOMAXPROCS(0); got != step.threads || Unseen() != step.unseen {
+			t.Errorf("%d of %d threads may wait unseen, want %+v", Unseen(), got, step)
+		}
+	}
+}

@@ -35,11 +35,14 @@ func Busy() int { return int(process.busy.Load()) }
 // Contended reports that there is no processor to spare, so spinning and work done in advance take time from others.
 func Contended() bool { return Wait() >= contendedFrom }
 
+// Shared is Contended for a choice that is dear to change. It lasts until the wait is a quarter of that, and is as of the last call of Wait.
+func Shared() bool { return process.shared.Load() }
+
 // Starved reports that the process is slow for lack of processors, so it should do only what somebody waits for.
 func Starved() bool { return Wait() >= starvedFrom }
 
 // Watch reports the process's state at once, and again whenever it becomes starved or stops being so. In between, waited hears the wait
-// whenever Busy changes, and every second while the process is starved. Otherwise nothing runs, and it takes a call of Wait to notice a change.
+// whenever Busy or Shared changes, and every second while the process is starved. Otherwise nothing runs, and it takes a call of Wait to notice a change.
 // There is one watcher in a process, and it returns when ctx ends.
 func Watch(ctx context.Context, changed func(starved bool), waited func(time.Duration)) {
 	process.watch(ctx, Wait, changed, waited)
@@ -55,6 +58,7 @@ type gauge struct {
 	changes chan struct{}
 	wait    atomic.Int64
 	busy    atomic.Int64
+	shared  atomic.Bool
 	due     atomic.Int64 // when to sample next. The caller that sets it to never owns the fields below
 
 	starved   bool
@@ -107,8 +111,11 @@ func (g *gauge) sample(now time.Duration) {
 	g.wait.Store(int64(kept*float64(g.wait.Load()) + (1-kept)*max(waited, 0)/ran*float64(time.Millisecond)))
 	busy := int64(math.Round(ran / float64(now-g.sampledAt+1)))
 	g.sampledAt, g.last = now, threads
-	if starved := time.Duration(g.wait.Load()) >= starvedFrom; starved != g.starved || busy != g.busy.Load() {
+	wait := time.Duration(g.wait.Load())
+	starved, shared := wait >= starvedFrom, wait >= contendedFrom || g.shared.Load() && wait >= contendedFrom/4
+	if starved != g.starved || shared != g.shared.Load() || busy != g.busy.Load() {
 		g.starved = starved
+		g.shared.Store(shared)
 		g.busy.Store(busy)
 		select {
 		case g.changes <- struct{}{}:

@@ -36,6 +36,20 @@ func TestTheWaitFollowsTheThreadsThatLive(t *testing.T) {
 	if wait := after(time.Second, 20*time.Microsecond); wait >= contendedFrom {
 		t.Errorf("on a free processor the wait is %v", wait)
 	}
+	for _, step := range []struct {
+		wait   time.Duration
+		shared bool
+	}{{contendedFrom / 2, false}, {2 * contendedFrom, true}, {contendedFrom / 2, true}, {0, false}} {
+		was := g.shared.Load()
+		for len(g.changes) > 0 {
+			<-g.changes
+		}
+		after(5*time.Second, wakeUp+step.wait)
+		if g.shared.Load() != step.shared || was != step.shared && len(g.changes) == 0 {
+			t.Errorf("shared is %v, with %d signals, want %+v", g.shared.Load(), len(g.changes), step)
+		}
+	}
+	<-g.changes
 	if wait := after(time.Second, 30*time.Millisecond); wait < starvedFrom || wait > 30*time.Millisecond {
 		t.Errorf("after waits of 30 ms the wait is %v", wait)
 	}
