@@ -2,7 +2,7 @@
 # A cluster of one host, for a script that is the first process of new PID, mount, network, IPC and UTS namespaces, and has made its
 # mounts private. It changes nothing on the machine, and all of it ends with that process.
 
-address=10.77.0.1 work=/run/work
+address=192.168.201.1 work=/run/work
 
 fail() { echo "FAIL: $*" >&2 && exit 1; }
 
@@ -48,7 +48,7 @@ start_control_plane() {
 	echo "$token,admin,admin,system:masters" >$work/tokens.csv
 	daemon etcd etcd --data-dir $work/etcd --listen-client-urls http://127.0.0.1:2379 --advertise-client-urls http://127.0.0.1:2379
 	daemon apiserver kube-apiserver --etcd-servers http://127.0.0.1:2379 --cert-dir $work/certs --advertise-address $address \
-		--token-auth-file $work/tokens.csv --authorization-mode RBAC --allow-privileged --service-cluster-ip-range 10.96.0.0/24 \
+		--token-auth-file $work/tokens.csv --authorization-mode RBAC --allow-privileged --service-cluster-ip-range 192.168.203.0/24 \
 		--service-account-issuer cluster --service-account-key-file $work/accounts.key --service-account-signing-key-file $work/accounts.key \
 		--kubelet-preferred-address-types InternalIP --watch-cache=false # which would need a newer etcd
 	cat >"$KUBECONFIG" <<-END
@@ -67,7 +67,7 @@ start_control_plane() {
 # start_runtime PLUGINS IMAGE starts containerd, with that image for the pods' sandboxes.
 start_runtime() {
 	printf '#!/bin/sh\nexec %s --rootless=true "$@"\n' "$(command -v runc)" | install /dev/stdin $work/runc # so that it does without cgroups
-	echo '{"cniVersion": "0.4.0", "name": "pods", "plugins": [{"type": "bridge", "bridge": "pods", "ipam": {"type": "host-local", "subnet": "10.88.0.0/24"}}]}' >$work/cni/pods.conflist
+	echo '{"cniVersion": "0.4.0", "name": "pods", "plugins": [{"type": "bridge", "bridge": "pods", "ipam": {"type": "host-local", "subnet": "192.168.202.0/24"}}]}' >$work/cni/pods.conflist
 	cat >$work/containerd.toml <<-END
 		version = 2
 		[plugins."io.containerd.internal.v1.opt"]
