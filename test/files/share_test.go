@@ -388,3 +388,11 @@ func TestHereJobsThatComeAndGoAtOnceAllGetTheirFiles(t *testing.T) {
 	lanes.Wait()
 	s.awaitGone(filepath.Dir(s.run("run snap -- echo {part:state}")))
 }
+
+func TestHereAHolderEndsWithItsNodesFolder(t *testing.T) {
+	s := newSharing(t)
+	share := s.attachAs("vm").Share
+	must.Pass(t, s.Hosts.Stop(), os.RemoveAll(s.Hosts[0].Data))
+	s.awaitGone(share)
+	s.until("the holder has ended", func() bool { return len(s.holders()) == 0 })
+}
