@@ -187,6 +187,7 @@ Entries from before 0.7.0 name scripts in `test/known`. Those are now in `test/s
 | [verdict-by-open-disk](verdict-by-open-disk.md) | A job is judged by who has its disk open, and fails where that does not decide. A cancel is held back for at most 5 s. | Yes. |
 | [incomplete-disks](incomplete-disks.md) | The node refuses the commit of a disk that may lack a write, unless a typed flag overrules it. | Yes. |
 | [disk-at-a-path](disk-at-a-path.md) | A lasting socket is a link and a fence. A file is FUSE in a process of its own, connected while the file is open. | Yes. |
+| [kubernetes](kubernetes.md) | Pods mount a folder in which the node remakes their sockets, and a third pod holds the shared files. | Yes. |
 | [stamped-saves](stamped-saves.md) | Each run of a libvirt domain gets a random stamp in its XML, by which its save is matched to the disk. | Yes. |
 | [one-writer-for-a-file](one-writer-for-a-file.md) | A mounted file is its disk's only writer, so the kernel caches it like any other, and no page needs a lease. | Yes. |
 | [how-a-file-ends](how-a-file-ends.md) | An open file is pinned, so an end with a handle open is a forced one. A write-back leaves out what was written directly since its page was filled. | Yes. |
