@@ -24,6 +24,9 @@ func mountVolume(target string, disk nodeapi.Disk, shared string) error {
 	if disk.ReadOnly {
 		return bind(shared, target)
 	}
+	if filepath.Base(disk.Socket) != "disk.sock" { // its folder would have other disks' sockets too
+		return fmt.Errorf("the node serves VM %s without a folder for its sockets: upgrade the node", disk.VM)
+	}
 	const inert = unix.MS_NOSUID | unix.MS_NODEV | unix.MS_NOEXEC
 	if err := unix.Mount(Name, target, "tmpfs", inert, "size=64k,mode=755"); err != nil {
 		return fmt.Errorf("mounting %s: %w", target, err)

@@ -317,6 +317,17 @@ func TestADiskThatAnOperatorKeepsOutlastsItsPod(t *testing.T) {
 	h.expectNothingLeft()
 }
 
+func TestAPodNeverGetsTheFolderOfAllSockets(t *testing.T) {
+	t.Parallel()
+	h := newHost(t)
+	v := h.volume("image=a-1").publish()
+	h.unmountAll(h.kubelet)
+	h.run("attach", "a-1", "--fresh", "--vm", h.disks()[0].VM) // which serves the disk as an earlier release would
+	expectRefusal(t, v.tryPublish(t.Context()), codes.Internal, "without a folder")
+	v.unpublish()
+	h.expectNothingLeft()
+}
+
 func TestADriverThatTheKubeletRefusesExits(t *testing.T) {
 	t.Parallel()
 	h := newHost(t)
