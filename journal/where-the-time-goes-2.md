@@ -95,7 +95,7 @@ Two origins and a publisher, each of 8 cores, in this order, under `perf`. The b
 
 The origins send more during the boots, probably since less has been placed by the earlier start.
 
-Further storms, with 56f65955. **`blind` and the far hosts of `sites` are over a twentieth slower than before, and the cause has not been sought.** The new rule for keeping processors awake is one suspect.
+Further storms, with 56f65955. **`blind` and the far hosts of `sites` are over a twentieth slower than before, and the cause has not been sought.** The new rule for keeping processors awake is one suspect. [spare-threads](spare-threads.md) has since sought it.
 
 | | 7247799c | Now | Ratio of medians | Target |
 |---|---|---|---|---|
