@@ -1,7 +1,8 @@
 package sched
 
 import (
-	"time"
+	"slices"
+"time"
 
 	"swarmboot/internal/swarm/wire"
 )
@@ -138,7 +139,11 @@ func (s *Scheduler) checkTimeout(p *peer) {
 		s.probeOrigins() // its timeout depends on the others' answers
 		p.pathFails = p.pinged && !s.world.Acknowledged(p.addr, lag)
 	}
-	if lag >= s.timeout(p, s.now-lag) {
+	due := lag
+	if knob("W") && p.origin && p.idles() && slices.ContainsFunc(s.peers.origins, func(o *peer) bool { return o != p && s.trusted(o) && o.answeredAt > p.idleSince }) {
+		due = max(lag, (p.queue.wait-p.queue.transit)/2)
+	}
+	if due >= s.timeout(p, s.now-lag) {
 		s.suspect(p)
 	}
 }
