@@ -145,9 +145,6 @@ func (s *Scheduler) origin(f *fetch, anyWillDo bool) *peer {
 				return p
 			}
 			backedUp = cmp.Or(backedUp, p)
-			if knob("B") && backedUp.far == p.far && s.queueAt(backedUp) > readHedgeDelay/2+s.slack+s.distanceTo(p)+2*s.queueAt(p) {
-				backedUp = p
-			}
 		case s.worthAsking(f, p):
 			shunned = cmp.Or(shunned, p)
 		case anyWillDo && p.state == linked && f.untried(p):

@@ -9,16 +9,13 @@ import (
 const queueMemory = 2 * readHedgeDelay
 
 // queueDelay is how long guests' pieces wait at the origins, by one peer's account: an origin's own word, or what a relay says of its waits.
-type queueDelay struct{ wait, at, transit time.Duration }
+type queueDelay struct{ wait, at time.Duration }
 
 // current returns the wait unless it is stale. The longer a queue, the rarer are the pieces that tell of it, so the longer they count.
 func (q queueDelay) current(now time.Duration) time.Duration {
 	if now-q.at > queueMemory+min(q.wait, queueMemory) {
 		return 0
 	}
-if knob("D") {
-return q.wait - min(q.transit, now-q.at)
-}
 	return q.wait
 }
 
@@ -26,9 +23,9 @@ return q.wait - min(q.transit, now-q.at)
 // A relay's shorter wait is believed by halves, since one that joined a fetch late has waited little.
 func (s *Scheduler) noteQueue(p *peer, said time.Duration) {
 	if p.origin {
-		p.queue = queueDelay{said + p.queued(), s.now, p.queued()}
+		p.queue = queueDelay{said + p.queued(), s.now}
 	} else {
-		p.queue = queueDelay{max(said, (said+p.queue.current(s.now))/2, 1), s.now, 0}
+		p.queue = queueDelay{max(said, (said+p.queue.current(s.now))/2, 1), s.now}
 	}
 }
 
@@ -94,7 +91,7 @@ func (s *Scheduler) queueOnEveryWay() time.Duration {
 // equally, and the least lucky connection would otherwise come to hold every guest's reads.
 func (s *Scheduler) backedUp(p *peer) bool {
 	limit := readHedgeDelay/2 + s.slack + s.distanceTo(p)
-	return p.owesSince != 0 && s.now-p.owesSince > limit || !knob("E") && s.queueAt(p) > limit+2*s.shortestQueue(p)
+	return p.owesSince != 0 && s.now-p.owesSince > limit || s.queueAt(p) > limit+2*s.shortestQueue(p)
 }
 
 // spareOrigin returns an origin that a hedge is due to, if there is one. A silent one seems to have a queue, and so is passed over.

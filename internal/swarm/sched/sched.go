@@ -198,9 +198,7 @@ func (s *Scheduler) Tick() {
 	if !s.overslept {
 		s.measureDistances()
 		s.measureRouteSlack()
-		if !knob("R") {
 		s.reported = s.reportedQueue()
-}
 		s.standingQueue = s.queueOnEveryWay()
 		s.examine()
 		s.watchGuests()

@@ -1,8 +1,7 @@
 package sched
 
 import (
-	"slices"
-"time"
+	"time"
 
 	"swarmboot/internal/swarm/wire"
 )
@@ -139,11 +138,7 @@ func (s *Scheduler) checkTimeout(p *peer) {
 		s.probeOrigins() // its timeout depends on the others' answers
 		p.pathFails = p.pinged && !s.world.Acknowledged(p.addr, lag)
 	}
-	due := lag
-	if knob("W") && p.origin && p.idles() && slices.ContainsFunc(s.peers.origins, func(o *peer) bool { return o != p && s.trusted(o) && o.answeredAt > p.idleSince }) {
-		due = max(lag, (p.queue.wait-p.queue.transit)/2)
-	}
-	if due >= s.timeout(p, s.now-lag) {
+	if lag >= s.timeout(p, s.now-lag) {
 		s.suspect(p)
 	}
 }
