@@ -3,9 +3,13 @@ package snapshot
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
+
+	"golang.org/x/sys/unix"
 )
 
 // The names of a snapshot's parts.
@@ -49,8 +53,11 @@ func startReading(path string) func(context.Context) ([]byte, error) {
 	var data []byte
 	failure := make(chan error, 1)
 	go func() {
-		var err error
-		data, err = os.ReadFile(path)
+		file, err := openUnpolled(path)
+		if err == nil {
+			data, err = io.ReadAll(file)
+			file.Close()
+		}
 		failure <- err
 	}()
 	return func(ctx context.Context) ([]byte, error) {
@@ -61,4 +68,16 @@ func startReading(path string) func(context.Context) ([]byte, error) {
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// openUnpolled is for a file that may be a part, which a standalone run serves itself. os.Open would add it to the runtime's epoll set.
+// The kernel holds that set's lock while it asks the file's server, and the server needs the set to hear the question.
+func openUnpolled(path string) (*os.File, error) {
+	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if errors.Is(err, unix.EINTR) {
+		return openUnpolled(path)
+	} else if err != nil {
+		return nil, &os.PathError{Op: "open", Path: path, Err: err}
+	}
+	return os.NewFile(uintptr(fd), path), nil
 }

@@ -318,7 +318,7 @@ func hashFile(name string) (string, error) {
 	} else if !info.Mode().IsRegular() {
 		return "", fmt.Errorf("%s is not a regular file", name)
 	}
-	file, err := os.Open(name)
+	file, err := openUnpolled(name)
 	if err != nil {
 		return "", err
 	}
