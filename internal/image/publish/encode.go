@@ -120,6 +120,7 @@ func assemble(ctx context.Context, segments <-chan *segment, in *input, pages *p
 	}
 	progress.Done = max(progress.Done, in.Size)
 	tree, err := builder.FinishTree(progress.Done)
+	in.root = pages.last
 	added, pagesErr := pages.wait()
 	progress.Added += added
 	report(progress)

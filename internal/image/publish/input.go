@@ -22,6 +22,7 @@ type input struct {
 	draft      *draft         // if set, it has what was learnt while the file was being built
 	draftAdded int64          // the stored bytes that the draft has handed to the destination
 	undrafted  *atomic.Int64  // set only while the file is being built; it counts the pieces that are new to the draft
+	root       []byte         // its index's, as stored, once it has been encoded
 	fetching   sync.WaitGroup // the delta's index, until the context of its base ends
 }
 

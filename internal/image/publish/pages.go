@@ -17,6 +17,7 @@ type pageWriter struct {
 	to      Destination
 	storing errgroup.Group
 	added   atomic.Int64
+	last    []byte // the latest page, which in the end is the root
 }
 
 func newPageWriter(to Destination) *pageWriter {
@@ -26,6 +27,7 @@ func newPageWriter(to Destination) *pageWriter {
 }
 
 func (w *pageWriter) add(name piece.Name, stored []byte) error {
+	w.last = stored
 	w.storing.Go(func() error {
 		plain, err := piece.Decode(nil, stored)
 		if err != nil {

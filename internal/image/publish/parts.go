@@ -9,6 +9,7 @@ import (
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/source"
+	"swarmboot/internal/image/store"
 )
 
 // A PartFile supplies one of an image's parts, byte for byte.
@@ -80,11 +81,32 @@ func (p partInputs) encodeAfter(ctx context.Context, disk *input, maker *pieceMa
 			return digest, 0, err
 		}
 	}
+	if err := p.showRoots(disk, maker.to); err != nil {
+		return digest, 0, err
+	}
 	pages := newPageWriter(maker.to)
 	digest, err = index.Join(pages.add, diskTree, p.table, trees)
 	added, pagesErr := pages.wait()
 	sum.show(Progress{Added: added})
 	return digest, diskTree.Size, cmp.Or(err, pagesErr)
+}
+
+// showRoots asks once more for each file's root page, which may be that of another team's image.
+// An origin takes that as proof that the publisher has the page, but remembers only the latest questions.
+func (p partInputs) showRoots(disk *input, to Destination) error {
+	if len(p.inputs) == 0 {
+		return nil
+	}
+	var roots []store.Content
+	for _, in := range append([]*input{disk}, p.inputs...) {
+		plain, err := piece.Decode(nil, in.root)
+		if err != nil {
+			return err
+		}
+		roots = append(roots, store.Describe(plain))
+	}
+	to.Find(roots...)
+	return nil
 }
 
 // A tally is the progress of the files that are finished.
