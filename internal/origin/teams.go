@@ -80,6 +80,9 @@ func (o *Origin) checkTeamsUpload(r *http.Request, upload originapi.Ready) error
 	if err == nil {
 		err = o.teams().CheckImage(r.Context(), key, upload.Record, shown)
 	}
+	if err == nil && upload.Extent == originapi.Indexed {
+		err = o.uploads.AdmitPulls(r, upload.Record)
+	}
 	if err != nil && !errors.Is(err, store.ErrIncomplete) && !errors.Is(err, originapi.ErrRefused) {
 		return retry.Later(err)
 	}

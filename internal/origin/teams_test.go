@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"swarmboot/internal/image/index"
@@ -46,6 +49,13 @@ func (t team) publish(ctx context.Context, name string, image []byte, tags ...st
 		}
 		return u, err
 	}})
+}
+
+func (t team) publishWithPart(ctx context.Context, name string, disk []byte, path string) (store.Record, error) {
+	return publish.Run(ctx, publish.Config{Stream: bytes.NewReader(disk), Name: name, Parts: []publish.PartFile{{Name: "memory", Path: path}},
+		To: func(ctx context.Context) (publish.Destination, error) {
+			return upload.Start(ctx, t.Client, upload.Options{})
+		}})
 }
 
 // gets tries both ways to a piece, which must agree.
@@ -129,6 +139,79 @@ func TestADigestOpensNoOtherTeamsImage(t *testing.T) {
 		}
 		if again := must.Get(a.publish(ctx, "a-same", secret)); again.Digest != early.Digest || !a.gets(t, early.Digest) {
 			t.Error("it cannot read the same bytes once it has published them itself")
+		}
+	})
+}
+
+// N3560: a piece's hash is enough to read it, and an origin asks early publishers for pieces by their hashes.
+func TestATeamsEarlyPublishIsAskedOnlyForItsOwnPieces(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r, ctx := newRig(t, 1), t.Context()
+		s, a := r.origins[0], r.team(keys.Publisher, "a-")
+		pullAll := func(image store.Record) {
+			must.Pass(t, index.New(s.store, image.Digest, image.Size).Walk(ctx, piece.Demand, nil, func(e index.Entry) error {
+				if s.uploads.Pull(ctx, e.Ref.Name, piece.Demand) == nil {
+					return errors.New("nobody lends a piece of " + image.Name)
+				}
+				return nil
+			}))
+		}
+		var heard atomic.Int64
+		lease := a.Upload(s.addr, "listener")
+		must.Get(lease.Take(ctx))
+		serve := must.Get(lease.Lend(ctx, func(piece.Name) ([]byte, error) { heard.Add(1); return nil, nil }))
+		go func() { _ = serve() }() // it ends with the test
+
+		must.Get(publish.Run(ctx, publish.Config{Stream: bytes.NewReader(randomImage(1, 1<<20)), Name: "b-1", To: func(ctx context.Context) (publish.Destination, error) {
+			return upload.Start(ctx, r.team(keys.Publisher, "b-").Client, upload.Options{Name: "b-1", Early: true, Bootable: func(image store.Record) {
+				pullAll(image)
+				must.Pass(t, lease.Ready(ctx, must.Get(a.publish(ctx, "a-1", tinyImage)), originapi.Indexed))
+				pullAll(image)
+			}})
+		}}))
+		if heard.Load() > 0 {
+			t.Errorf("team a has heard the hashes of %d of team b's pieces", heard.Load())
+		}
+	})
+}
+
+// N3561: the origin has no page to find when the publish asks about its disk's root, and the part's many questions follow.
+func TestATeamAddsALargePartToBytesThatAnotherOnceHad(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const blocks = 5000
+		r, disk, random := newRig(t, 1), randomImage(1, 1<<20), randomImage(2, blocks*piece.BlockSize)
+		digest := r.publish("b-1", disk).Digest
+		must.Pass(t, r.remove("b-1"))
+		r.collect(originclient.Retention{})
+		if _, err := r.client(keys.Publisher).Piece(t.Context(), digest); err == nil {
+			t.Fatal("gc has left the root page")
+		}
+		part := must.Get(os.Create(filepath.Join(t.TempDir(), "part")))
+		for i := range int64(blocks) { // each is a piece
+			must.Get(part.WriteAt(random[i*piece.BlockSize:][:piece.BlockSize], i*2*piece.MaxPlain))
+		}
+		must.Pass(t, part.Close())
+		must.Get(r.team(keys.Publisher, "a-").publishWithPart(t.Context(), "a-1", disk, part.Name()))
+	})
+}
+
+// N3562: a leaf of one image is the root of another that has just its bytes.
+func TestATeamReadsItsImageOfWhichAnotherHasPublishedASlice(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r, whole := newRig(t, 1), randomImage(1, (index.MaxLeafRows+1)*piece.MaxPlain)
+		a, part := r.team(keys.Publisher, "a-"), filepath.Join(t.TempDir(), "part")
+		must.Pass(t, os.WriteFile(part, tinyImage, 0o600))
+		own := must.Get(a.publishWithPart(t.Context(), "a-1", whole, part))
+		var pages []piece.Name // the root, the disk's root, and then its first leaf
+		var ends []int64
+		must.Pass(t, index.New(r.origins[0].store, own.Digest, own.Size).Walk(t.Context(), piece.Demand, func(page piece.Ref, off, length int64) error {
+			pages, ends = append(pages, page.Name), append(ends, off+length)
+			return nil
+		}, nil))
+		if r.publish("b-1", whole[:ends[2]]).Digest != pages[2] {
+			t.Fatal("the slice's root is not that leaf")
+		} else if !a.gets(t, pages[2]) {
+			t.Error("it cannot read a page of its own image")
 		}
 	})
 }

@@ -7,8 +7,10 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
 	"swarmboot/internal/image/store"
 	"swarmboot/internal/origin/originapi"
@@ -28,6 +30,8 @@ type lender struct {
 	demand, prefetch chan pull
 	gone             <-chan struct{}
 	promotions       sync.Map // by the name of a prefetched piece, a channel that is closed if a guest comes to wait for it
+	// only has the keys of the pieces that a team may be asked for, since a piece's hash is the right to it. It is nil for other publishers.
+	only atomic.Pointer[map[uint64]bool]
 
 	pulled      chan []byte // on their way to the store, as AppendPiece writes them
 	stopKeeping context.CancelFunc
@@ -51,6 +55,9 @@ func (u *Uploads) Borrow(w http.ResponseWriter, r *http.Request) error {
 	l := &lender{demand: make(chan pull), prefetch: make(chan pull), gone: ctx.Done(),
 		pulled: make(chan []byte, MaxPulls), stopKeeping: stopKeeping, kept: make(chan struct{})}
 	u.config.Tasks.Go(func() { l.keep(keeping, u.config.Store) })
+	if serve.CallerOf(r.Context()).Prefix != "" {
+		l.only.Store(new(map[uint64]bool))
+	}
 	lease.lender.Store(l)
 	asked := make(chan pull, MaxPulls)
 	defer close(asked)
@@ -76,6 +83,31 @@ func (u *Uploads) Borrow(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	return nil
+}
+
+// AdmitPulls lets a team's early publish be asked for its image's pieces. The store must have the whole index.
+func (u *Uploads) AdmitPulls(r *http.Request, image store.Record) error {
+	lease, err := u.leases.of(r)
+	if err != nil {
+		return err
+	}
+	l, own := lease.lender.Load(), map[uint64]bool{}
+	if l == nil { // Ready refuses it
+		return nil
+	}
+	err = index.New(u.config.Store, image.Digest, image.Size).Walk(r.Context(), piece.Bulk, nil, func(entry index.Entry) error {
+		own[entry.Ref.Name.Key()] = true
+		return nil
+	})
+	if err == nil {
+		l.only.Store(&own)
+	}
+	return err
+}
+
+func (l *lender) mayHear(name piece.Name) bool {
+	only := l.only.Load()
+	return only == nil || (*only)[name.Key()]
 }
 
 // offerToStore drops a piece if the disk is behind, since guests wait for the pulls that follow.
@@ -186,7 +218,7 @@ func (u *Uploads) Pull(ctx context.Context, name piece.Name, urgency piece.Urgen
 	defer cancel()
 	answers, asked := make(chan []byte, MaxLeases), 0
 	for _, held := range u.leases.open.Range {
-		if l := held.(*publish).lender.Load(); l != nil && urgency != piece.Idle && asked < cap(answers) {
+		if l := held.(*publish).lender.Load(); l != nil && l.mayHear(name) && urgency != piece.Idle && asked < cap(answers) {
 			asked++
 			go func() { answers <- l.pull(ctx, name, urgency) }()
 		}

@@ -6,7 +6,8 @@
 //
 // # Invariants
 //
-//   - A team gets no root page of another's image, unless that page is also the root of one of its own images or of their parts.
+//   - A team gets no root page of another's image, unless that is also a page of one of its own images.
+//   - A team's early publish is asked only for the pieces that its image lists.
 //   - A team adds no image that has such a page anywhere in its index, unless it proves that it has the page's bytes.
 //   - A tag that has ever pointed outside the prefix is not the team's, since a rollback would lead there.
 //   - A call that [Admits] does not list is refused, so a new call is closed to teams until somebody opens it.

@@ -97,17 +97,16 @@ func (g Guard) isForeignRoot(key keys.Holder, name piece.Name) bool {
 		return false
 	}
 	return !slices.ContainsFunc(slices.Concat(g.Catalog.Live()), func(own store.Record) bool {
-		return key.Covers(own.Name) && g.hasFile(index.Root(own.Digest, own.Size), name, true)
+		return key.Covers(own.Name) && g.hasPage(index.Root(own.Digest, own.Size), name)
 	})
 }
 
-// hasFile reports whether a page is the root of one of an image's files, as it is of an image that has only that file.
-// Such a root is a row of the image's own, or lies below one in pages of one row.
-func (g Guard) hasFile(at index.Branch, root piece.Name, top bool) bool {
+// hasPage reports whether a page lies below another, as the root of a part or of a slice of an image can. It reads no leaf but a root.
+func (g Guard) hasPage(at index.Branch, page piece.Name) bool {
 	stored, _ := g.Store.Get(context.Background(), at.Ref, piece.Need{}) // a page that cannot be read has no rows
 	level, rows, _ := new(index.Opener).Open(stored, at)
-	return level > 0 && (top || len(rows) == 1) && slices.ContainsFunc(rows, func(row index.Branch) bool {
-		return row.Ref.Name == root || level > 1 && g.hasFile(row, root, false)
+	return level > 0 && slices.ContainsFunc(rows, func(row index.Branch) bool {
+		return row.Ref.Name == page || level > 1 && g.hasPage(row, page)
 	})
 }
 
