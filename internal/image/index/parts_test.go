@@ -70,7 +70,12 @@ func TestAWalkCoversThePartsAndACommitKeepsNone(t *testing.T) {
 			}
 		}
 		var end int64
-		must.Pass(t, x.Unchanged(t.Context(), func(Range) (bool, error) { return false, nil }, func(r Reusable) error { end = r.End(); return nil }))
+		must.Pass(t, x.Unchanged(t.Context(), func(Range) (bool, error) { return false, nil }, func(r Reusable) error {
+			if end = r.End(); r.Leaf && r.Length == x.Size() { // N3564
+				t.Errorf("%v: a commit would keep the disk's root as a leaf", files)
+			}
+			return nil
+		}))
 		if end != x.Size() {
 			t.Errorf("%v: a disk of %d bytes would keep what ends at %d", files, x.Size(), end)
 		}

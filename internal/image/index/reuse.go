@@ -54,7 +54,8 @@ func (x *Index) Unchanged(ctx context.Context, changed func(Range) (bool, error)
 			if err != nil {
 				return errors.Join(err, loads.Wait())
 			}
-			kept[i] = !isChanged && p.level <= 1
+			// Beside parts, the disk's root can be a leaf. It is built anew, so that an unchanged disk has the digest that it has alone.
+			kept[i] = !isChanged && (p.level == 0 || p.level == 1 && r.length < x.Size())
 			if !kept[i] && p.level > 0 {
 				loads.Go(func() (err error) {
 					below[i], err = child(p, i, load)
