@@ -78,7 +78,7 @@ func accountOf(image catalog.Listing, r run) Account {
 // farm took most of its boots, so that a farm which is always overloaded does not pass.
 func (a *Account) judge(usual *Split) {
 	a.Usual, a.Cause = usual, a.Split.holdUp()
-	if usual == nil && a.Split.Publish > max(slowPublish, a.Time/2) {
+	if usual == nil && a.mostlyPublish() {
 		a.Cause = Publish
 	}
 	if a.worse() {
@@ -88,6 +88,8 @@ func (a *Account) judge(usual *Split) {
 		a.Hosts = nil
 	}
 }
+
+func (a Account) mostlyPublish() bool { return a.Split.Publish > max(slowPublish, a.Time/2) }
 
 func (a Account) worse() bool {
 	return a.Usual != nil && a.Time > max(a.Usual.Total()+noticeable, time.Duration(slowFactor*float64(a.Usual.Total())))

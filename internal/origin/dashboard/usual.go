@@ -53,10 +53,15 @@ func (w *Watcher) recordStorms() {
 }
 
 // record replaces the records of the storms whose VMs are all known, since later boots may have joined or parted them.
+// Those of an image that has been removed stay.
 func (w *Watcher) record(images []Image, wholeSince time.Time) []StormRecord {
 	var records []StormRecord
 	known, unsettled := wholeSince.Add(stormGap), false
+	listed := map[piece.Name]bool{}
 	for _, image := range images {
+		if len(image.Storms) > 0 {
+			listed[image.Digest] = true
+		}
 		for _, storm := range image.Storms {
 			unsettled = unsettled || storm.Booting > 0
 			if storm.settled() {
@@ -67,7 +72,7 @@ func (w *Watcher) record(images []Image, wholeSince time.Time) []StormRecord {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, old := range w.records {
-		if old.Began.Before(known) {
+		if old.Began.Before(known) || !listed[old.Digest] {
 			records = append(records, old)
 		}
 	}
@@ -122,7 +127,8 @@ func (w *Watcher) judgeStorms(listings []catalog.Listing, images []Image, wholeS
 	return headlines
 }
 
-// usualFor compares like with like: storms with storms and flows with flows, of the image and its ancestors. It returns nil if there are none.
+// usualFor compares like with like: storms with storms and flows with flows, of the image and its ancestors. It returns nil if there are none,
+// or if the publish took most of the time and has nothing to be compared with.
 func usualFor(a Account, images map[piece.Name]*catalog.Listing, records []StormRecord) *Split {
 	line := []piece.Name{a.digest}
 	var publishes []time.Duration
@@ -138,7 +144,7 @@ func usualFor(a Account, images map[piece.Name]*catalog.Listing, records []Storm
 			earlier = append(earlier, record.Split)
 		}
 	}
-	if len(earlier) == 0 {
+	if len(earlier) == 0 || len(publishes) == 0 && a.mostlyPublish() {
 		return nil
 	}
 	// The median storm's own parts add up to a time that a storm has taken, which each party's median would not.

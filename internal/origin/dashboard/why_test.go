@@ -155,6 +155,26 @@ func TestTheUsualOutlastsItsGuestsAndTheOrigin(t *testing.T) {
 	})
 }
 
+// N3565
+func TestTheUsualOutlastsTheParent(t *testing.T) {
+	for publishing, want := range map[time.Duration]string{
+		2 * time.Second: "rc2 2 25.0 s 5.0 s 8% - - - - - 92% slow: guest",
+		time.Minute:     "rc2 2 83.0 s - 72% - - - - - 28% slow: publish", // no publish is left to compare it with
+	} {
+		watching(t, 2, func(f *fixture) {
+			time.Sleep(2 * stormGap)
+			f.release("rc1", 2*time.Second)
+			f.evenStorm(originapi.Spent{})
+			f.release("rc2", publishing)
+			f.images = f.images[1:]
+			vm := f.guest("a", originapi.Spent{})
+			vm.Boot += ages
+			f.storm(vm, vm)
+			f.expect("the storm", f.headline(), want)
+		})
+	}
+}
+
 // flow starts jobs at random, so many a second on average, each of which boots in half a second.
 func (f *fixture) flow(rate float64, length time.Duration, random *rand.Rand) {
 	for range length / Period {
