@@ -6,6 +6,7 @@
 . "$LIB/storms.bash"
 ip addr add 10.9.0.2/24 dev switch || broken address
 machine o 10.9.0.1/24; machine h 10.9.0.3/24
+in_memory s-o h
 farm 10.9.0.1:7400
 origin_on o --listen 10.9.0.1:7400
 pub rc1

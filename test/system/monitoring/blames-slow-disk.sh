@@ -2,7 +2,8 @@
 # A guest whose write waits for 10 s in the middle of its boot is slow because of the host's disk, and farm says so.
 . "${LIB:?}/preamble.bash"
 . "$LIB/storms.bash"
-truncate -s 4G dev && mkfs.ext4 -q dev && mount --mkdir "$(loop_device dev)" n1 || broken mount
+in_memory sA memory # a freeze that took 5 s would end the boot
+truncate -s 4G memory/dev && mkfs.ext4 -q memory/dev && mount --mkdir "$(loop_device memory/dev)" n1 || broken mount
 farm $A; origin A; pub rc1; node 1
 cat >guest.py <<'END'
 import nbd, sys

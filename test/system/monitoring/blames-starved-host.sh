@@ -3,10 +3,11 @@
 # Other work on the machine can only add to its wait.
 . "${LIB:?}/preamble.bash"
 . "$LIB/storms.bash"
-mount --mkdir -t tmpfs none n1 || broken mount # so that the machine's disk has no part
+in_memory sA n1
 farm $A; origin A; pub rc1; node 1
 processor=$(awk '/^Cpus_allowed_list/ { print $2 + 0 }' /proc/self/status)
 taskset -c "$processor" sh -c 'while :; do :; done' & rival=$!
+[ "$(nice)" -le 0 ] || renice --priority 0 -p $rival >/dev/null || broken renice # the tests may have been started with nice
 cat >guest.py <<'END'
 import nbd, os, sys, time
 disk = nbd.NBD()
