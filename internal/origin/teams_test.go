@@ -3,6 +3,7 @@ package origin
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"os"
 	"path/filepath"
@@ -198,7 +199,10 @@ func TestATeamAddsALargePartToBytesThatAnotherOnceHad(t *testing.T) {
 // N3562: a leaf of one image is the root of another that has just its bytes.
 func TestATeamReadsItsImageOfWhichAnotherHasPublishedASlice(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		r, whole := newRig(t, 1), randomImage(1, (index.MaxLeafRows+1)*piece.MaxPlain)
+		r, whole := newRig(t, 1), make([]byte, (index.MaxLeafRows+1)*piece.MaxPlain)
+		for i := range index.MaxLeafRows + 1 { // each is a piece
+			binary.BigEndian.PutUint32(whole[i*piece.MaxPlain:], uint32(i+1))
+		}
 		a, part := r.team(keys.Publisher, "a-"), filepath.Join(t.TempDir(), "part")
 		must.Pass(t, os.WriteFile(part, tinyImage, 0o600))
 		own := must.Get(a.publishWithPart(t.Context(), "a-1", whole, part))
