@@ -128,7 +128,7 @@ func hideLinks(err error, args []string) error {
 		if _, rest, found := strings.Cut(arg, "://"); found {
 			link = rest
 		}
-		if err != nil && source.MayBeLink(arg) && strings.Contains(err.Error(), link) {
+		if err != nil && source.MayBeLink(arg) && source.WithoutSecrets(arg) != arg && strings.Contains(err.Error(), link) {
 			err = errors.New(strings.ReplaceAll(err.Error(), link, source.WithoutSecrets(link)))
 		}
 	}

@@ -54,6 +54,9 @@ func TestBuckets(t *testing.T) {
 		"a backup sends only what is new through cuts and 503s": {lone, bucketUser.sendsOnlyWhatIsNew},
 		"a backup mends damaged objects":                        {lone, bucketUser.mendsObjects},
 		"damage never passes":                                   {lone, bucketUser.neverHidesDamage},
+		"an origin vouches only for what has been read back":    {lone, bucketUser.vouchesOnlyForWhatWasRead},
+		"another farm cannot bury an incomplete backup":         {lone, bucketUser.sparesIncompleteBackup},
+		"an older copy cannot bury a later backup":              {lone, bucketUser.sparesLaterBackup},
 		"a killed backup or restore spoils nothing":             {lone, bucketUser.survivesKills},
 		"two backups at once spoil nothing":                     {lone, bucketUser.backsUpTwiceAtOnce},
 		"pruning spares what later backups need":                {lone, bucketUser.prunes},
@@ -167,7 +170,9 @@ func (b bucketUser) refusesUnproven() {
 		s3test.Cut(w, r, pass)
 	}))
 	b.fails(line, 1, "changed on the server")
-	b.fails("publish "+b.to+"/other --name rc", 1, "no such object")
+	for _, query := range []string{"", "?secret"} { // N3584: the message named another key
+		b.fails("publish "+b.to+"/r&d#12:00@x"+query+" --name rc", 1, "/r&d#12:00@x: the bucket has no such object")
+	}
 	b.fails("publish "+b.to+"/ --name rc", 1, "not an object")
 	b.with("AWS_SECRET_ACCESS_KEY=wrong", func() { b.fails(line, 1, "SignatureDoesNotMatch") })
 	if names := b.names(); names != "" {
@@ -279,6 +284,73 @@ func (b bucketUser) neverHidesDamage() {
 	b.restores("--id "+first.ID, "rc1")
 }
 
+// N3581: a pack that no image needed yet, as during a publish, was not read back, and the origin's next backup took it for checked.
+func (b bucketUser) vouchesOnlyForWhatWasRead() {
+	b.add("rc2")
+	must.Pass(b.t, os.Rename(b.path("store/images/rc2.json"), b.path("rc2.json")))
+	b.backUpDamaged()
+	must.Pass(b.t, os.Rename(b.path("rc2.json"), b.path("store/images/rc2.json")))
+	must.Pass(b.t, os.RemoveAll(b.Origins[0].Data), os.Rename(b.path("store"), b.Origins[0].Data))
+	await := b.keepBackup()
+	b.up()
+	b.logs(b.Origins[0], "images=2")
+	await(false)
+	must.Pass(b.t, b.Origins[0].Only().Stop())
+	b.run("restore --store copy --from "+b.to, "has 2 images")
+}
+
+// backUpDamaged adds an image to the store, and takes a backup in which one of the store's earlier packs is damaged.
+func (b bucketUser) backUpDamaged() {
+	packs := must.Get(filepath.Glob(b.path("store/packs/*")))
+	largest := slices.MaxFunc(packs, func(x, y string) int { return int(must.Get(os.Stat(x)).Size() - must.Get(os.Stat(y)).Size()) })
+	content := must.Get(os.ReadFile(largest))
+	b.add("rc1")
+	key := fmt.Sprintf("%s/objects/%x-aaaaaaaa", b.prefix, sha256.Sum256(content))
+	b.s3.Put(key, flipped(content)) // as if a killed backup had sent it
+	if b.backUp(); len(b.s3.Written(strings.TrimSuffix(key, "aaaaaaaa"))) > 0 {
+		b.t.Fatal("the backup has not taken the damaged object")
+	}
+}
+
+// N3580: only whole backups told whose a prefix is, so an origin that had lost its disk would have had the others pruned.
+func (b bucketUser) sparesIncompleteBackup() {
+	b.up()
+	b.publish("rc1", smallImage+"1")
+	line := fmt.Sprint("backup --store ", b.Origins[0].Data, " --out ", b.to)
+	b.eventually(line)
+	key := b.prefix + "/backups/" + b.backups()[0].ID
+	b.s3.Put(key+".incomplete", b.s3.Get(key))
+	b.s3.Delete(key)
+	b.add("stray")
+	b.fails(b.backupLine(), 1, "a farm that this store is not of")
+	b.eventually(line)
+}
+
+// N3582: an old disk that came back, or a new store before any farm began, became the last backup, and so had the better ones pruned.
+func (b bucketUser) sparesLaterBackup() {
+	b.add("rc0")
+	b.backUp()
+	b.run("publish rc0.raw --name stray --store other --origins none")
+	b.fails("backup --store other --out "+b.to, 1, "with the image rc0, which this store does not know")
+
+	b.to += "/farm"
+	origin := b.Origins[0]
+	line := fmt.Sprint("backup --store ", origin.Data, " --out ", b.to)
+	b.up()
+	b.publish("rc1", smallImage+"1")
+	b.eventually("backup --out old --store " + origin.Data)
+	b.eventually("tag rc1 latest")
+	b.eventually(line)
+	b.fails("backup --store old --out "+b.to, 75, "with changes that this store lacks")
+
+	// Once the loss is accepted, it is the lost history that may not come back.
+	must.Pass(b.t, origin.Only().Stop(), os.Rename(origin.Data, b.path("lost")), os.Rename(b.path("old"), origin.Data), origin.Only().Start())
+	b.comesToSay("farm", "restored from the backup of")
+	b.eventually("forget --lost-history")
+	b.eventually(line)
+	b.fails("backup --store lost --out "+b.to, 75, "with changes that this store lacks")
+}
+
 // killAt runs a command until it makes a request, and calls meanwhile before it kills the command.
 func (b bucketUser) killAt(method, path, line string, meanwhile func()) {
 	hold, holding, _ := s3test.Hold()
@@ -357,6 +429,7 @@ func (b bucketUser) prunes() {
 	b.s3.Age(100 * day)
 	must.Pass(b.t, os.RemoveAll(b.path("store")))
 	b.add("rc1")
+	b.write("store/removed/gone", nil)
 	second := b.backUp()
 	b.s3.Age(13 * day)
 	b.backUp()
@@ -371,6 +444,7 @@ func (b bucketUser) prunes() {
 	b.killAt(http.MethodPut, "/backups/", b.backupLine(), func() {
 		b.s3.SetFault(s3test.Only(http.MethodDelete, "", refused))
 		b.run("publish rc1.raw --part state=rc1.state --name rc1 --store other --origins none")
+		b.write("other/removed/gone", nil)
 		b.run("backup --store other --out " + b.to) // it need not be able to delete
 		b.s3.SetFault(nil)
 		if done := runJSON[offsite.BackedUp](b.operator, "backup --store other --out "+b.to); done.Pruned != 1 {

@@ -107,6 +107,23 @@ func TestAFailedDownloadTakesNoName(t *testing.T) {
 	}
 }
 
+// N3585: a hybrid ISO was refused too.
+func TestOnlyADiskThatNeedsLargeSectorsIsRefused(t *testing.T) {
+	for _, c := range []struct {
+		at      int
+		text    string
+		refused bool
+	}{{0, "", true}, {512, gptMagic, false}, {466, "\x83", false}, {32768, isoMagic, false}} {
+		head := make([]byte, headBytes)
+		for at, text := range map[int]string{450: "\xee", 510: "\x55\xaa", 4096: gptMagic, c.at: c.text} {
+			copy(head[at:], text)
+		}
+		if isForLargeSectors(head) != c.refused {
+			t.Errorf("with %q at %d, it should be refused: %t", c.text, c.at, c.refused)
+		}
+	}
+}
+
 func TestATruncatedDiskIsRefusedInsideQcow2(t *testing.T) {
 	short := patched(nil)
 	short = append(short, patched(map[int]string{64: "_BHRfS_M", 209: "\x00\x00\x10"})...)

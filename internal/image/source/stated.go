@@ -17,11 +17,12 @@ func refuseTruncated(name string, head []byte, size int64) error {
 }
 
 // isForLargeSectors reports whether a disk has a GPT only where a guest with sectors of 4 KiB would look for it. An MBR does not tell.
+// A hybrid ISO needs no partitions, since it also boots as a CD.
 func isForLargeSectors(head []byte) bool {
-	return has(head, 4096, gptMagic) && !has(head, sectorSize, gptMagic) && has(head, 510, "\x55\xaa") && isProtective(head)
+	return has(head, 4096, gptMagic) && !has(head, sectorSize, gptMagic) && has(head, 510, "\x55\xaa") && isProtective(head) && !has(head, 32768, isoMagic)
 }
 
-const gptMagic = "EFI PART"
+const gptMagic, isoMagic = "EFI PART", "\x01CD001"
 
 // isProtective reports whether an MBR has no partition but the one that stands for a GPT.
 func isProtective(mbr []byte) bool {
@@ -43,7 +44,7 @@ func statedSize(head []byte) (what string, size float64) {
 	copy(h[:], head)
 	what, size = h.outerSize()
 	// A hybrid ISO also has a partition table, which may cover only a part of it.
-	if iso := h.le32(32768+80) * h.le16(32768+128); h.has(32768, "\x01CD001") && iso > size {
+	if iso := h.le32(32768+80) * h.le16(32768+128); h.has(32768, isoMagic) && iso > size {
 		return "ISO 9660 file system", iso
 	}
 	return what, size

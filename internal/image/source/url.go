@@ -27,7 +27,10 @@ var (
 
 // WithoutSecrets is an address as a message may show it.
 func WithoutSecrets(address string) string {
-	if !isURL(address) {
+	if _, err := bucket.Parse(address); err == nil { // A key is any text, but may have been pasted with a signed link's query.
+		address, _, _ = strings.Cut(address, "?")
+		return address
+	} else if !isURL(address) {
 		address = strayLogin().ReplaceAllString(address, "://")
 	}
 	return secrets().ReplaceAllString(login().ReplaceAllString(address, ""), "")

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
@@ -58,6 +59,8 @@ type Remote interface {
 	Add(ctx context.Context, pack string, file *os.File) (sent bool, _ error)
 	// Vouches reports whether a recent check has read a pack, and this one need not.
 	Vouches(pack string) bool
+	// Proved is told after each check in which packs that has read every piece, needed or not, and found it sound.
+	Proved(packs []string)
 }
 
 // NewRemoteBackup prepares to copy a store's packs to a remote, and the rest to a scratch folder, in which nothing is synced.
@@ -74,9 +77,31 @@ func (b *Backup) OpenCopy() (*Store, error) {
 	}
 	s, err := Open(b.remote, b.to.dir)
 	if err == nil {
-		s.vouched = b.remote.Vouches
+		s.vouched, s.proved = b.remote.Vouches, b.remote.Proved
 	}
 	return s, err
+}
+
+// proveWholePacks reads what a check has left of a remote's packs, since a later image may need any piece of one that is vouched for.
+func (s *Store) proveWholePacks(ctx context.Context, proof *Proof, t *table) {
+	rows := rowSet{}
+	for number, pack := range t.packs {
+		if !pack.hasGaps && pack.rows > 0 {
+			rows[number] = roaring.New()
+			rows[number].AddRange(0, uint64(pack.rows))
+		}
+	}
+	_, _ = proof.read(ctx, t, rows, demand{newToo: true}) // It drops the packs that are vouched for. What it fails to read is not proved.
+	s.rereader.mu.Lock()
+	unproved := rows.without(proof.sound)
+	s.rereader.mu.Unlock()
+	var proved []string
+	for number := range rows {
+		if unproved[number] == nil {
+			proved = append(proved, t.packs[number].name)
+		}
+	}
+	s.proved(proved)
 }
 
 // Take durably copies the packs, the records and the tombstones. It calls copyCatalog after it has read the records and tombstones,

@@ -60,6 +60,7 @@ type Store struct {
 	limits    limits
 	keeps     bool                   // see OpenKept
 	vouched   func(pack string) bool // nil, or a Remote's Vouches
+	proved    func(packs []string)   // nil, or its Proved
 
 	table          atomic.Pointer[table]
 	refreshing     longlock.Mutex // held while the next table is read from the disk

@@ -155,6 +155,9 @@ func (s *Store) readAll(ctx context.Context, images []Record) (damaged func(Reco
 		whole = whole && err == nil && len(lacking) == 0
 	}
 	allSound, readErr := proof.read(ctx, t, rows, all) // the second survey meets any failure, and says whose it is
+	if s.proved != nil {
+		s.proveWholePacks(ctx, proof, t)
+	}
 	t, err = s.refresh()
 	if err != nil {
 		return nil, err

@@ -100,13 +100,6 @@ func CheckCopy(ctx context.Context, dir string) (done BackedUp, flaws, err error
 	return copyIn(dir).checkWhole(ctx, func() (*store.Store, error) { return store.Open(vfs.OS, dir) })
 }
 
-// FarmOf returns the farm that a store is of, if that is known.
-func FarmOf(dir string) catalog.FarmID {
-	s, _ := copyIn(dir).read() // a backup's check meets the same failure
-	s.settle()
-	return s.Farm()
-}
-
 // copyFrom fills the folder. What is damaged in the store is copied as it is, and the check tells of it.
 func (f Folder) copyFrom(ctx context.Context, backup *store.Backup, dir string, began time.Time) error {
 	err := backup.Take(ctx, func() error {

@@ -39,7 +39,8 @@ type attempt struct {
 	spare   map[string]string // by stem, the objects that it may rely on
 	vouched map[string]bool   // the objects that it need not read back
 
-	packs sync.Map // a file for each name
+	packs  sync.Map // a file for each name
+	proved []string // the packs that its check has found sound throughout, in order
 }
 
 // learn finds what the attempt may rely on. The objects must have been listed after the backups.
@@ -60,7 +61,7 @@ func (a *attempt) learn(backups []Backup, last manifest, objects []bucket.Object
 	}
 	for _, f := range last.Files {
 		if f.Object != "" && sizes[f.Object] == f.Size {
-			a.earlier[f.Path], a.spare[stemOf(f.Object)], a.vouched[f.Object] = f, f.Object, vouch
+			a.earlier[f.Path], a.spare[stemOf(f.Object)], a.vouched[f.Object] = f, f.Object, vouch && !f.Doubted
 		}
 	}
 }
@@ -95,6 +96,8 @@ func (a *attempt) Vouches(pack string) bool {
 	f, _ := a.pack(pack)
 	return a.vouched[f.Object]
 }
+
+func (a *attempt) Proved(packs []string) { a.proved = slices.Sorted(slices.Values(packs)) }
 
 // send gives a file its size and its object.
 func (a *attempt) send(ctx context.Context, f *file, content *os.File, anew bool) (sent bool, err error) {
@@ -147,6 +150,8 @@ func (a *attempt) collect(ctx context.Context) (files []file, copied, reused int
 		switch f := &files[i]; {
 		case f.isPack():
 			*f, _ = a.pack(path.Base(f.Path))
+			_, isProved := slices.BinarySearch(a.proved, path.Base(f.Path))
+			f.Doubted = !isProved && !a.vouched[f.Object]
 		case f.Size <= largestInline:
 			f.Data, err = os.ReadFile(filepath.Join(a.scratch, f.Path))
 			sent[i] = true

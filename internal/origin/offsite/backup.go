@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"swarmboot/internal/image/store"
-	"swarmboot/internal/origin/catalog"
 	"swarmboot/internal/origin/offline"
 	"swarmboot/internal/platform/bucket"
 	"swarmboot/internal/platform/lazy"
@@ -55,7 +54,7 @@ func backUp(ctx context.Context, dir string, folder *bucket.Folder, options Opti
 	if err := offline.CheckSource(dir); err != nil {
 		return done, err
 	}
-	earlier, last, err := survey(ctx, folder, offline.FarmOf(dir))
+	earlier, last, err := survey(ctx, folder, dir)
 	if err != nil {
 		return done, err
 	}
@@ -104,7 +103,7 @@ func backUp(ctx context.Context, dir string, folder *bucket.Folder, options Opti
 	} else if err := checkNotOvertaken(ctx, folder, earlier, began); err != nil {
 		return done, err
 	}
-	m.Farm, m.Files = offline.FarmOf(scratch), files
+	m.Progress, m.Files = offline.ProgressOf(scratch), files
 	done.Out, done.Copied, done.Reused = folder.String(), done.Copied+copied, done.Reused+reused
 	done.ID = fmt.Sprintf("%010d-%s-%s-%s", number, began.Format(timeForm), source, randomPart())
 	if flaws == nil {
@@ -118,24 +117,25 @@ func backUp(ctx context.Context, dir string, folder *bucket.Folder, options Opti
 }
 
 // survey lists the backups, and reads the last whole one, which is zero if there is none or it is damaged.
-// It refuses another farm's folder, since an origin that has lost its store would otherwise bury the backups that could restore it.
-func survey(ctx context.Context, folder *bucket.Folder, farm catalog.FarmID) (backups []Backup, last manifest, _ error) {
+// It refuses a store that does not follow from the backups, since that would bury the ones that could restore the farm.
+func survey(ctx context.Context, folder *bucket.Folder, dir string) (backups []Backup, last manifest, _ error) {
 	backups, err := List(ctx, folder)
 	if err != nil {
 		return nil, last, err
 	}
-	whole := wholeOnes(backups)
-	for i, b := range slices.Backward(whole) {
+	best := wholeOnes(backups)
+	if len(best) == 0 {
+		best = backups
+	}
+	for i, b := range slices.Backward(best) {
 		m, err := readManifest(ctx, folder, b.Object)
-		switch {
-		case errors.Is(err, errDamaged):
+		if errors.Is(err, errDamaged) {
 			continue
-		case err != nil:
+		} else if err != nil {
 			return nil, last, err
-		case m.Farm != "" && !m.Farm.Shares(farm):
-			return nil, last, fmt.Errorf("%s has backups of a farm that this store is not of: to get that farm back, "+
-				"run `swarmboot restore` on an empty folder, and otherwise name another prefix", folder)
-		case i == len(whole)-1:
+		} else if err := offline.CheckFollows(dir, m.Progress, m.names()); err != nil {
+			return nil, last, fmt.Errorf("%s has the backup %s, %w", folder, b.ID, err)
+		} else if b.Whole && i == len(best)-1 {
 			last = m
 		}
 		break

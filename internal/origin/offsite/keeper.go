@@ -132,7 +132,7 @@ func (k *Keeper) backUp(ctx context.Context, readAll bool) (err error) {
 		}
 	}()
 	if state.Change.Farm == "" && state.Newest == "" { // There is nothing to save, but the operator may have meant to restore.
-		_, _, err := survey(ctx, c.Folder, "")
+		_, _, err := survey(ctx, c.Folder, c.Dir)
 		return err
 	}
 	if !readAll {

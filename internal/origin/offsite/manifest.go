@@ -16,7 +16,7 @@ import (
 	"strings"
 	"time"
 
-	"swarmboot/internal/origin/catalog"
+	"swarmboot/internal/origin/offline"
 	"swarmboot/internal/platform/bucket"
 	"swarmboot/internal/platform/lazy"
 )
@@ -46,10 +46,20 @@ var errDamaged = errors.New("damaged")
 
 // A manifest lists the files of one backup.
 type manifest struct {
-	Version int            `json:"version"`
-	Farm    catalog.FarmID `json:"farm,omitempty"`
-	Checked time.Time      `json:"checked"` // when the last check that read every object began
-	Files   []file         `json:"files"`
+	Version int `json:"version"`
+	offline.Progress
+	Checked time.Time `json:"checked"` // when the last check that read every object began
+	Files   []file    `json:"files"`
+}
+
+// names are those of the backup's images.
+func (m manifest) names() (names []string) {
+	for _, f := range m.Files {
+		if path.Dir(f.Path) == "images" {
+			names = append(names, strings.TrimSuffix(path.Base(f.Path), ".json"))
+		}
+	}
+	return names
 }
 
 // A file has its Data, or else the name of an Object.
@@ -59,6 +69,8 @@ type file struct {
 	Size   int64       `json:"size"`
 	Data   []byte      `json:"data,omitempty"`
 	Object string      `json:"object,omitempty"`
+	// Doubted marks a pack with damage where no image needed it. No later backup vouches for it.
+	Doubted bool `json:"doubted,omitempty"`
 }
 
 func (f file) isPack() bool { return path.Dir(f.Path) == packsDir }

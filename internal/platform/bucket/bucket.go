@@ -12,6 +12,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -31,6 +32,8 @@ const (
 	triesOfUnknown, triesOfKnown = 7, 12
 	// stallTimeout ends a connection on which nothing moves.
 	stallTimeout = time.Minute
+	// mostStalls ends a call sooner than its tries would, since each stall takes so long.
+	mostStalls = 2
 	// keptConnections is more than any caller uses at once.
 	keptConnections = 32
 )
@@ -44,6 +47,7 @@ type Folder struct {
 	transport *http.Transport
 	client    *s3.Client
 	answered  atomic.Bool
+	patience  time.Duration // stallTimeout, except in tests
 }
 
 // An Object is an entry of a listing.
@@ -65,13 +69,13 @@ func Open(text string) (*Folder, error) {
 			return nil, fmt.Errorf("%s has //, . or .. in its prefix, which servers treat in different ways", address)
 		}
 	}
-	f := &Folder{address: address, prefix: strings.TrimPrefix(address.Key+"/", "/")}
+	f := &Folder{address: address, prefix: strings.TrimPrefix(address.Key+"/", "/"), patience: stallTimeout}
 	f.settings, err = ReadSettings()
 	if err != nil {
 		return nil, err
 	}
 	// It speaks HTTP/1, so that each transfer has a connection, and a window, of its own.
-	f.transport = &http.Transport{Proxy: http.ProxyFromEnvironment, DialContext: dial, TLSClientConfig: f.settings.TLS,
+	f.transport = &http.Transport{Proxy: http.ProxyFromEnvironment, DialContext: f.dial, TLSClientConfig: f.settings.TLS,
 		MaxIdleConnsPerHost: keptConnections, IdleConnTimeout: stallTimeout / 2, ExpectContinueTimeout: time.Second, DisableCompression: true}
 	f.client = f.settings.client(func(request *http.Request) (*http.Response, error) {
 		reply, err := f.transport.RoundTrip(request)
@@ -91,13 +95,16 @@ func (f *Folder) Close() { f.transport.CloseIdleConnections() }
 // insist makes a call until it succeeds, or is not worth repeating.
 func (f *Folder) insist(ctx context.Context, verb, name string, call func() error) error {
 	backoff := retry.Backoff{Pause: firstPause, Max: longestPause}
-	for tries := 1; ; tries++ {
+	for tries, stalls := 1, 0; ; tries++ {
 		err := call()
 		if err == nil {
 			return nil
 		}
 		err = f.settings.explain(err)
-		isLast := tries == triesOfKnown || tries >= triesOfUnknown && !f.answered.Load()
+		if errors.Is(err, errStalled) {
+			stalls++
+		}
+		isLast := stalls == mostStalls || tries == triesOfKnown || tries >= triesOfUnknown && !f.answered.Load()
 		if !retry.Worthwhile(err) || isLast || !retry.Sleep(ctx, backoff.Next()) {
 			return fmt.Errorf("%s %s/%s: %w", verb, f, name, err)
 		}
@@ -196,23 +203,30 @@ func (f *Folder) Delete(ctx context.Context, name string) error {
 	return err
 }
 
-func dial(ctx context.Context, network, address string) (net.Conn, error) {
+func (f *Folder) dial(ctx context.Context, network, address string) (net.Conn, error) {
 	conn, err := (&net.Dialer{Timeout: longestPause}).DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
-	return watchedConn{conn}, nil
+	return watchedConn{conn, f.patience}, nil
 }
 
-// A watchedConn fails once no read or write has begun for stallTimeout.
-type watchedConn struct{ net.Conn }
+var errStalled = errors.New("the server has been silent for a minute")
 
-func (c watchedConn) Read(p []byte) (int, error) {
-	_ = c.SetDeadline(time.Now().Add(stallTimeout)) // the read tells of a closed connection
-	return c.Conn.Read(p)
+// A watchedConn fails with errStalled once no read or write has begun for some time.
+type watchedConn struct {
+	net.Conn
+	patience time.Duration
 }
 
-func (c watchedConn) Write(p []byte) (int, error) {
-	_ = c.SetDeadline(time.Now().Add(stallTimeout)) // likewise
-	return c.Conn.Write(p)
+func (c watchedConn) Read(p []byte) (int, error)  { return c.watch(c.Conn.Read, p) }
+func (c watchedConn) Write(p []byte) (int, error) { return c.watch(c.Conn.Write, p) }
+
+func (c watchedConn) watch(move func([]byte) (int, error), p []byte) (int, error) {
+	_ = c.SetDeadline(time.Now().Add(c.patience)) // the move tells of a closed connection
+	n, err := move(p)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		err = errStalled
+	}
+	return n, err
 }

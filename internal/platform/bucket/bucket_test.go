@@ -1,14 +1,19 @@
 package bucket
 
 import (
+	"context"
 	"encoding/pem"
+	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"swarmboot/internal/platform/retry"
 	"swarmboot/test/must"
@@ -89,6 +94,22 @@ func TestNoOtherAnswerPassesForAListing(t *testing.T) {
 		if _, err := list(t); err == nil || retry.Worthwhile(err) || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %s", err, want)
 		}
+	}
+}
+
+// N3583: each of 7 tries waited for a minute, and each of 12 once the server had answered before.
+func TestACallGivesUpOnASilentServer(t *testing.T) {
+	serve(t, func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
+	folder := must.Get(Open("s3://farm/backups"))
+	defer folder.Close()
+	folder.patience = 50 * time.Millisecond
+	var dials atomic.Int32
+	folder.transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		dials.Add(1)
+		return folder.dial(ctx, network, address)
+	}
+	if _, err := folder.List(t.Context(), ""); !errors.Is(err, errStalled) || !retry.Worthwhile(err) || dials.Load() >= triesOfUnknown {
+		t.Errorf("after %d tries: %v", dials.Load(), err)
 	}
 }
 

@@ -14,7 +14,8 @@ func NewObject(object bucket.Address, summed bool, tell func(line string)) (*Res
 	if err != nil {
 		return nil, err
 	} else if server := settings.Endpoint; server != nil && server.Scheme == "http" && !summed && !isLoopback(server.Hostname()) {
-		return nil, errors.New("the server in AWS_ENDPOINT_URL is not secure: use https, or http with --sha256")
+		return nil, errors.New("AWS_ENDPOINT_URL is plain http, so nothing would show if the object were changed on its way here: " +
+			"add --sha256 with the object's checksum, as `sha256sum` prints it, or give the server https")
 	}
 	r := NewResource(&url.URL{Scheme: "https"}, false, tell) // The downloader supplies the address, and gives no redirect.
 	if settings.TLS != nil {
