@@ -20,7 +20,8 @@ type Progress struct {
 func ProgressOf(dir string) Progress {
 	s, _ := copyIn(dir).read() // its check has met the same failure
 	change := s.Receipt()
-	if s.settle(); s.members <= 1 { // No other member can outvote it.
+	s.settle()
+	if s.members <= 1 { // No other member can outvote it.
 		change = s.Receipt()
 	}
 	return Progress{s.Farm(), change}
