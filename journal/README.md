@@ -394,3 +394,4 @@ current figures. [testing/](testing) has the other testers' reports, with the le
 | [testing/reads-and-detours](testing/reads-and-detours.md) | Three faults of the scheduler, all fixed, and what held under cuts and in a rolling upgrade. |
 | [testing/testers-fixes](testing/testers-fixes.md) | A way around the rule on background jobs of a builder, and why a copy must pin the store. |
 | [testing/chance](testing/chance.md) | Two races in the set-ups of new tests, one of which shows that an index page can overtake its pieces. |
+| [testing/buckets](testing/buckets.md) | A bad backup that was called checked, three ways to bury a good one, and why plain http needs a checksum. |

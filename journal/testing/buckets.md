@@ -34,3 +34,18 @@ The message now gives the reason and the flag.
 - A disk with GPTs for both sizes of sector, or with a hybrid MBR, is not refused. A repeat of a disk that has only the larger needs the new flag, as the changelog says.
 - `TestBuckets` passed three times of three on 2 busy cores with all subtests at once, with no network, another `HOME`, a umask of 077, stray `AWS_` variables and
   ports above 56000. SeaweedFS installs with an empty `HOME`, and is one static program.
+- An `--early` image whose publisher was stopped was left out with a warning, and was in the backup that followed its upload.
+- Beside 24 releases, each with `rm` and `gc`, the origin kept its backup and was killed 6 times, while 168 `backup` commands ran, each to be killed within 0.3 s.
+  All 103 backups that resulted restored whole. So did a restore that was killed five times, with its tags and a revocation.
+
+## A store of 4.4 GiB
+
+Everything shared 4 busy cores, and all files were in memory. The origin's first backup took 26.6 s beside three small storms, and its memory peaked at 213 MB.
+In each storm, 4 hosts read an image of 128 MiB. They took 1.22, 1.00 and 0.99 s without the backup, and 1.65, 1.54 and 1.37 s beside it, with no read over 2 s.
+The restore took 5.5 s. A backup with nothing new took 5.1 and 5.2 s before these repairs, and 5.8 and 5.7 s after them. Other changes lay between those builds,
+and the difference was not profiled.
+
+## Not tried
+
+Pruning under a wrong clock and beside a backup of over 12 hours was only read, and no fault was found. No snapshot of a real guest was backed up, only images with parts.
+N2623 to N2627 were read, and have only their own scripts. A backup that is killed before its scratch folder becomes a store leaves that small folder in `TMPDIR`.
