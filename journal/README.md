@@ -38,6 +38,7 @@ Entries from before 0.7.0 name scripts in `test/known`. Those are now in `test/s
 | [reservation](reservation.md) | Each guest has a reserved rate beside one window, only pieces clear a suspect, and a host that is far slower than its neighbours is gone round. | Yes. It replaces the rooms of [overload](overload.md) and the budget of [starvation](starvation.md). |
 | [late-reads](late-reads.md) | Fresh answers bound the allowance for starvation, reservations let a queue drain, and a copy between origins yields to guests. | Yes. |
 | [origins-word](origins-word.md) | An origin states its queue and may refuse a second copy, a host that is short of its link keeps out of the routes, and the daemons have priority. | Yes. The relays' reports had to stay. |
+| [dropping-cards](dropping-cards.md) | An origin keeps its queue out of the sockets when its card is slow or drops packets, so that it sends each piece once. | Yes. |
 | [detours](detours.md) | A host that reaches no origin asks another host that does. | Yes. |
 | [busy-full-links](busy-full-links.md) | While reads wait on a host, its allowance for starvation no longer hides that its link is full. | Yes. |
 | [origin-pacing](origin-pacing.md) | An origin goes on pacing its network card, which halves the worst read of 240 hosts. | Yes. |
@@ -66,6 +67,7 @@ Entries from before 0.7.0 name scripts in `test/known`. Those are now in `test/s
 | No bulk prefetch on a host that is short of processors | The origins' links then stand idle while hosts wait for a processor. | [starvation](starvation.md) | c80f00d |
 | Four more rules against late reads | None made the worst read clearly shorter. | [late-reads](late-reads.md) | 388dff7 |
 | Going only by an origin's own word on its queue | An origin whose card drops packets cannot tell, and sent three copies. | [origins-word](origins-word.md) | 63a7c596 |
+| Leaving a crawling origin as soon as it tells of its queue | The worst read was no shorter. | [dropping-cards](dropping-cards.md) | ddddb84e |
 | Leaving an origin's network card to TCP | The worst read doubled. | [origin-pacing](origin-pacing.md) | ae88e26 |
 | Letting only 40 hosts ask the origins | Its cost was measured, and its gain at full size was a guess. | [inlets](inlets.md) | de07e2f |
 | Reading whole extents of packs from a cold store | It gains only when nearly every piece is wanted. | [cold-store](cold-store.md) | 055f294 |

@@ -33,3 +33,7 @@ The worst read of the script then took 1.04 to 1.84 s in eleven runs on quiet co
 Still open. [Tracing the late reads](../late-reads.md) has the latest runs and the designs that were tried.
 
 [An account of the first two seconds](../first-two-seconds.md) has six more designs, of which none was kept.
+
+## Since origins say how full they are
+
+Ten runs on a busy machine had worst reads of 1.11 to 1.47 s. Three more, on a later build, had 1.38, 1.48 and 2.00. That last one was not traced, so this stays open.

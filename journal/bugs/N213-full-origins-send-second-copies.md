@@ -34,3 +34,7 @@ Copies at 20 Mb/s, in two or three runs each. The longest wait that any relay te
 has had no piece of its own from that origin: 2.2 to 2.5. The same with no limit: 1.6. The middle of three or more relays'
 averages: 1.3 to 1.9, and 1.3 if pieces that a relay had cached are left out. Letting an average fall by a quarter and not a half
 gave 1.07, but a sound delegate would then pass on a slow root's wait for too long.
+
+## It came back
+
+The script later failed once in CI. The pacer took dropped pieces for sent ones, and emptied its queue into the sockets: see [dropping-cards](../dropping-cards.md).

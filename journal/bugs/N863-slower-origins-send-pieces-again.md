@@ -28,3 +28,7 @@ while their idle link to the other answers quickly.
 ## Traced again
 
 Still open. [Tracing the late reads](../late-reads.md) has the latest runs and the designs that were tried.
+
+## Since the pacer counts what its card drops
+
+The script gave 1.03 to 1.07 copies in three runs. Most of the cause was the one in [dropping-cards](../dropping-cards.md). It stays open until it has had ten runs.
