@@ -37,6 +37,7 @@ The message now gives the reason and the flag.
 - An `--early` image whose publisher was stopped was left out with a warning, and was in the backup that followed its upload.
 - Beside 24 releases, each with `rm` and `gc`, the origin kept its backup and was killed 6 times, while 168 `backup` commands ran, each to be killed within 0.3 s.
   All 103 backups that resulted restored whole. So did a restore that was killed five times, with its tags and a revocation.
+- Two origins and a witness shared one prefix through 15 releases, and one origin was emptied halfway. None of their 13 backups was refused or incomplete.
 
 ## A store of 4.4 GiB
 
@@ -48,4 +49,5 @@ and the difference was not profiled.
 ## Not tried
 
 Pruning under a wrong clock and beside a backup of over 12 hours was only read, and no fault was found. No snapshot of a real guest was backed up, only images with parts.
-N2623 to N2627 were read, and have only their own scripts. A backup that is killed before its scratch folder becomes a store leaves that small folder in `TMPDIR`.
+The disks for the rule on sectors were made-up headers, and none was booted. N2623 to N2627 were read, and have only their own scripts.
+A backup that is killed before its scratch folder becomes a store leaves that small folder in `TMPDIR`.
