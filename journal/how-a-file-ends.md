@@ -74,6 +74,7 @@ A reader then fills a new page from a node that lacks the write. The server cann
 
 Such a write is treated as a direct one: write-backs leave its bytes out, and its answer waits for the drop. If the page that was read has gone again, the writer holds a new one locked until its answer,
 and the drop waits for the writer. So the answer also goes out once the dropper has slept for 200 ms with no read of those pages unfinished. That case has missed nothing.
+The pages meant are those that the dropper is at, which [may be an earlier drop's](testing/teams.md#a-second-reading-of-bb8ca5dd).
 
 The script failed in 5 runs of 5 before, after 9 to 39 s, or about once in 60,000 steps. Afterwards it made 1.4 million steps without a failure, which also confirms the guessed cause.
 It makes 390 steps a second in each process, where it made 850, mostly through those waits. The random mix of `test/files` took 10.0 s against 9.5.

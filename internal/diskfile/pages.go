@@ -30,6 +30,7 @@ type pages struct {
 
 	mu      sync.Mutex              // is held throughout a drop
 	dropper atomic.Pointer[dropper] // nil until it is needed
+	latest  atomic.Pointer[span]    // what it has last been told to drop
 }
 
 // The kernel names a lock's owner only in the requests that pass its cache by.
@@ -67,6 +68,7 @@ func (p *pages) dropUnused() {
 func (p *pages) drop(s span) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.latest.Store(&s)
 	for ; ; time.Sleep(watchEvery) {
 		d := p.dropper.Load()
 		if d == nil {
@@ -80,10 +82,11 @@ func (p *pages) drop(s span) {
 	}
 }
 
-// dropperWaits reports whether the dropper sleeps, as on a locked page, and does not merely lack a processor.
-func (p *pages) dropperWaits() bool {
+// dropperWaitsForWriter reports whether the dropper sleeps on a page that no read has locked, and does not merely lack a processor.
+// It may be at an earlier drop than the caller's.
+func (p *pages) dropperWaitsForWriter(isRead func(span) bool) bool {
 	d := p.dropper.Load()
-	if d == nil {
+	if d == nil || isRead(*p.latest.Load()) {
 		return false
 	}
 	stat, _ := process.Stat(d.process.Process.Pid) // one that is out of sight must not hold a writer for ever

@@ -253,9 +253,9 @@ func changedBy(in *fuse.InHeader) span {
 	return span{}
 }
 
-// readBy returns the range that a request reads, which is empty for all but a read.
+// readBy returns the range whose pages a request fills, which is empty for all but a read through the kernel's cache.
 func readBy(in *fuse.InHeader) span {
-	if read := (*fuse.ReadIn)(unsafe.Pointer(in)); in.Opcode == opRead {
+	if read := (*fuse.ReadIn)(unsafe.Pointer(in)); in.Opcode == opRead && !readsDirectly(read) {
 		return span{read.Offset, uint64(read.Size)}
 	}
 	return span{}
@@ -276,7 +276,7 @@ func (r *relay) finishChange(in *fuse.InHeader, status fuse.Status, reply func()
 		go func() { r.pages.drop(changed); reply() }()
 	case status.Ok() && missed:
 		writer := in.Pid
-		r.pages.dropMissed(changed, reply, func() bool { return isKilled(writer) || r.pages.dropperWaits() && !r.node.waiting.reads(changed) })
+		r.pages.dropMissed(changed, reply, func() bool { return isKilled(writer) || r.pages.dropperWaitsForWriter(r.node.waiting.reads) })
 	case status.Ok():
 		reply()
 	case in.Opcode == opWrite && writesBack(write): // The drop would wait for the write-back's end.

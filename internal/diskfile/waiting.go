@@ -20,7 +20,7 @@ type waiting struct {
 type waiter struct {
 	thread, operation uint32
 	changes           span // empty unless it changes the disk
-	reads             span // empty unless it is a read
+	reads             span // empty unless it is a read through the kernel's cache
 	old, abandoned    bool
 }
 
