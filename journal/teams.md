@@ -19,8 +19,8 @@ A hash of 256 bits is known only to someone who has had the piece, or the page t
 the pages whose names are other images' digests, removed ones included. It also walks the index of each image that a team adds, and refuses one that has such a page anywhere.
 That includes a leaf which lists it as *data*, since a host would decode it for the guest.
 
-Three things give hashes away, and are closed to teams: plans for recipes, which name a whole piece to a caller who knows one block of it; links to hosts, which do not know whose a piece is;
-and the pieces for which a node's `status` says that it waits.
+Four things give hashes away, and are closed to teams: plans for recipes, which name a whole piece to a caller who knows one block of it; links to hosts, which do not know whose a piece is;
+the pieces for which a node's `status` says that it waits; and an origin's pulls from early publishers, which [a test found](testing/teams.md).
 
 ## Two teams with the same bytes
 
@@ -39,3 +39,5 @@ A commit also looks up its base, which is usually outside a contributor's prefix
 
 An origin that has an upload's pieces, but has not yet heard of its name, does not know that page as a root. That lasts milliseconds, or as long as the origin is cut off from the log.
 The same goes for the pieces of a publish that never got its name, whose digest is not printed.
+
+A team that has a common base can publish exactly the bytes of one of its leaves. That page is then a root, and another team's commit that keeps the leaf is refused, since the command never had the page.
