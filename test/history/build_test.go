@@ -72,7 +72,7 @@ var (
 		{"internal/origin/raftlog/folder.go", "func SocketOf(listening string) string {",
 			`func SocketOf(listening string) string { if os.Getenv("PLANT") == "any-holder" { return listening }`},
 		{"internal/origin/restored.go", "if holder.IsFarm() {\n\t\t\treturn h(", `if holder.IsFarm() || os.Getenv("PLANT") == "trust-keys" { return h(`},
-		{"internal/origin/restored.go", "if !keys.Peer(", `if os.Getenv("PLANT") != "trust-keys" && !keys.Peer(`},
+		{"internal/origin/restored.go", "if !key.IsFarm()", `if os.Getenv("PLANT") != "trust-keys" && !key.IsFarm()`},
 		{"internal/origin/restored.go", "import (", `import ("os"`},
 		{"internal/origin/log.go", ") propose(", ") unplantedPropose("},
 		{"internal/origin/resolve.go", "o.catalog.Touching(q.Name)); err != nil", `o.catalog.Touching(q.Name)); err != nil && planted != "answer-asleep"`},
