@@ -101,23 +101,23 @@ func (f *folder) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fus
 	return fuse.OK
 }
 
-// mapsPrivately reports whether a command line is QEMU's, and has files of this name only as memory that is not shared.
-// A container may have the file under another path.
+// mapsPrivately reports whether a command line is QEMU's, has files of this name only as memory, and shares no file as memory.
+// A container may have the file under another path, and a link may give it any name.
 func mapsPrivately(arguments []string, name string) (private bool) {
+	const backend = "memory-backend-file"
 	for _, argument := range arguments {
 		options := strings.Split(argument, ",")
-		if !slices.ContainsFunc(options, func(option string) bool { return strings.Contains(option, "/") && path.Base(option) == name }) {
-			continue
-		}
-		isMemory := strings.TrimPrefix(options[0], "qom-type=") == "memory-backend-file"
+		isMemory := strings.TrimPrefix(options[0], "qom-type=") == backend
+		isNamed := slices.ContainsFunc(options, func(option string) bool { return strings.Contains(option, "/") && path.Base(option) == name })
 		isShared := slices.ContainsFunc(options, func(option string) bool {
 			key, value, _ := strings.Cut(option, "=")
 			return key == "share" && !slices.Contains([]string{"off", "no", "false", "n"}, value)
 		})
-		if !isMemory || isShared {
+		isJSON := strings.Contains(argument, `"`+backend+`"`) // which may be shared too
+		if isNamed && !isMemory || isMemory && isShared || isJSON {
 			return false
 		}
-		private = true
+		private = private || isNamed
 	}
 	return private
 }

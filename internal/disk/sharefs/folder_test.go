@@ -17,6 +17,8 @@ func TestOnlyPrivateMemoryOfQEMUMayBeCachedForAWriter(t *testing.T) {
 		"qemu -object qom-type=memory-backend-file,mem-path=/b,,c/memory": true,
 		object + ",share=on": false, object + ",share": false, object + ",share=off,share=on": false, object + "2": false,
 		object + " -drive if=pflash,file=/a/memory": false, object + " " + object + ",share=yes": false,
+		object + " -object memory-backend-file,mem-path=link,share=on":                             false,
+		object + ` -object {"qom-type":"memory-backend-file","mem-path":"/a/memory","share":true}`: false,
 		"cat /a/memory": false, "": false,
 	} {
 		if got := mapsPrivately(strings.Fields(line), "memory"); got != want {
