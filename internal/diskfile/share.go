@@ -78,31 +78,53 @@ func (s Share) join(ctx context.Context) (*holder, error) {
 		h.request.Mode = 0o444
 	}
 	settings := fmt.Appendln(nil, data, s.Disk.Digest, h.request.Owner.UID, s.Owner.GID, h.request.Mode)
-	h.place, err = openPlace(cmp.Or(s.Folder, usualFolder()), fmt.Sprintf("%.12s-%.6x", s.Disk.Digest, sha256.Sum256(settings)))
-	if err != nil {
-		return nil, err
+	for ; ; settings = append(settings, '+') {
+		h.place, err = openPlace(cmp.Or(s.Folder, usualFolder()), fmt.Sprintf("%.12s-%.6x", s.Disk.Digest, sha256.Sum256(settings)))
+		if err != nil {
+			return nil, err
+		}
+		go clearDead(h.place.folder)
+		err := h.enter(ctx, s.Public || isShared(s.Owner.UID, s.Owner.GID))
+		if err == nil {
+			return h, nil
+		}
+		h.leave(context.WithoutCancel(ctx))
+		if !errors.Is(err, errAsleep) {
+			return nil, fmt.Errorf("sharing the files of image %s: %w", s.Disk.Image, err)
+		}
 	}
-	go clearDead(h.place.folder)
+}
+
+// holdersWithin is how long a place's holders get to give their mount to a node that has restarted. One that is stopped or frozen
+// never does, so a newcomer then takes the next place, at the cost of a second copy in memory.
+const holdersWithin = 2 * time.Second
+
+var (
+	errUnknown = retry.Later(nodeapi.NodeDown.Errorf("the processes that hold them have yet to give them to the node"))
+	errAsleep  = errors.New("the holders do not answer")
+)
+
+// enter makes h a holder of its place.
+func (h *holder) enter(ctx context.Context, forOthers bool) error {
 	h.request.Path = h.place.path()
-	forOthers := s.Public || isShared(s.Owner.UID, s.Owner.GID)
+	var unknownSince time.Time
 	// Each try takes the lock anew, since the holder that it waits for may be on its way out.
-	_, err = nodeapi.OverRestart(ctx, slog.New(slog.DiscardHandler), time.Time{}, func() (struct{}, error) {
+	_, err := nodeapi.OverRestart(ctx, slog.New(slog.DiscardHandler), time.Time{}, func() (struct{}, error) {
 		return struct{}{}, h.place.change(ctx, func() error {
 			err := h.findOrMount(ctx, forOthers)
 			if h.mount != nil {
 				err = cmp.Or(h.place.hold(), err)
 			}
+			if !errors.Is(err, errUnknown) {
+				unknownSince = time.Time{}
+			} else if unknownSince = cmp.Or(unknownSince, time.Now()); time.Since(unknownSince) > holdersWithin {
+				return errAsleep
+			}
 			return err
 		})
 	})
-	if err != nil {
-		h.leave(context.WithoutCancel(ctx))
-		return nil, fmt.Errorf("sharing the files of image %s: %w", s.Disk.Image, err)
-	}
-	return h, nil
+	return err
 }
-
-var errUnknown = retry.Later(nodeapi.NodeDown.Errorf("the processes that hold them have yet to give them to the node"))
 
 // findOrMount needs the place's lock.
 func (h *holder) findOrMount(ctx context.Context, forOthers bool) (err error) {

@@ -156,12 +156,9 @@ func (s *sharing) mapperOf(argument string) *mapper {
 }
 
 // job is a mapper under run.
-func (s *sharing) job(vm string, prepare func(*exec.Cmd)) (_ *mapper, path string) {
+func (s *sharing) job(vm string) (_ *mapper, path string) {
 	s.t.Helper()
 	cmd := s.command("run snap --vm "+vm+" --", must.Get(os.Executable()), "{part:memory}")
-	if prepare != nil {
-		prepare(cmd)
-	}
 	m, path := s.startMapper(cmd)
 	s.clearAtEnd(filepath.Dir(path))
 	return m, path
@@ -283,7 +280,7 @@ func TestThirtyTwoMappingsShareOneCopy(t *testing.T) {
 
 func TestAPageFaultWaitsThroughRestartsOfTheNode(t *testing.T) {
 	s := newSharing(t)
-	m, path := s.job("vm", nil)
+	m, path := s.job("vm")
 	m.reads(0, page)
 	s.restart(rig.Group.Stop, func() { m.begin(mib, mib+page) })
 	m.finish()
@@ -303,8 +300,8 @@ func TestAPageFaultWaitsThroughRestartsOfTheNode(t *testing.T) {
 
 func TestAShareOutlastsItsFirstJobAndEachHolder(t *testing.T) {
 	s := newSharing(t)
-	first, path := s.job("first", nil)
-	second, same := s.job("second", nil)
+	first, path := s.job("first")
+	second, same := s.job("second")
 	if same != path {
 		t.Fatalf("the jobs have %s and %s", path, same)
 	}
@@ -329,6 +326,19 @@ func TestAShareOutlastsItsFirstJobAndEachHolder(t *testing.T) {
 	s.restart(rig.Group.Kill, func() {})
 	third.reads(0, 8*mib)
 	s.mapperOf(path).reads(0, 8*mib)
+}
+
+func TestAJobThatIsStoppedOverARestartHoldsUpNoOther(t *testing.T) {
+	s := newSharing(t)
+	first, _ := s.job("first")
+	s.restart(rig.Group.Kill, func() {
+		must.Pass(t, first.Process.Signal(unix.SIGSTOP))
+		must.Pass(t, unix.Waitid(unix.P_PID, first.Process.Pid, new(unix.Siginfo), unix.WSTOPPED|unix.WNOWAIT, nil))
+	})
+	second, _ := s.job("second")
+	second.reads(0, 8*mib)
+	must.Pass(t, first.Process.Signal(unix.SIGCONT))
+	first.reads(0, 8*mib)
 }
 
 func TestADeadShareIsReplaced(t *testing.T) {
