@@ -398,5 +398,6 @@ current figures. [testing/](testing) has the other testers' reports, with the le
 | [testing/reads-and-detours](testing/reads-and-detours.md) | Three faults of the scheduler, all fixed, and what held under cuts and in a rolling upgrade. |
 | [testing/testers-fixes](testing/testers-fixes.md) | A way around the rule on background jobs of a builder, and why a copy must pin the store. |
 | [testing/chance](testing/chance.md) | Two races in the set-ups of new tests, one of which shows that an index page can overtake its pieces. |
+| [testing/snapshots](testing/snapshots.md) | Nine faults of snapshots and shared files, all fixed, and what held under kills. |
 | [testing/buckets](testing/buckets.md) | A bad backup that was called checked, three ways to bury a good one, and why plain http needs a checksum. |
 | [testing/teams](testing/teams.md) | An early publish that heard another team's hashes, a standalone resume that hung, six more faults, and what a prefix costs. |
