@@ -80,7 +80,7 @@ func (c *snapshotCommand) checkRelease(ctx context.Context) error {
 func (c *snapshotCommand) save(e *env, j *job.Job) error {
 	var revision string // of the disk, when the guest stopped
 	save := &snapshot.Save{
-		Ready: c.Ready, Parts: j.Disk.Share, Disks: snapshotDisks(j), CheckUnwritten: unwrittenCheck(e, j), Log: e.log,
+		Ready: c.Ready, Parts: j.Disk.Share, Disks: snapshotDisks(j), Log: e.log,
 		Stopped: func(ctx context.Context) error {
 			disk, err := diskNow(ctx, e, j)
 			if err == nil {
@@ -144,7 +144,9 @@ func inheritedParts(disk nodeapi.Disk) (parts []publish.PartFile, _ error) {
 	all := []publish.PartFile{{Name: snapshot.MemoryPart}, {Name: snapshot.StatePart}, {Name: snapshot.DescriptionPart}}
 	for _, part := range disk.Parts {
 		switch {
-		case snapshot.IsOwnPart(part.Name): // the new ones take their place
+		case snapshot.IsOwnPart(part.Name) && isSnapshot(disk): // the new ones take their place
+		case snapshot.IsOwnPart(part.Name):
+			return nil, wrongValue{fmt.Errorf("the image has a part named %s, which a snapshot needs for the guest: publish it under another name", part.Name)}
 		case part.Path == "":
 			return nil, fmt.Errorf("the snapshot needs the image's part %s, which has no file", part.Name)
 		default:
@@ -156,6 +158,15 @@ func inheritedParts(disk nodeapi.Disk) (parts []publish.PartFile, _ error) {
 
 // publishSaved publishes the job's disk with the parts, if it still has that revision. It comes before the job's end, which reopens the disk.
 func (c *snapshotCommand) publishSaved(e *env, j *job.Job, revision string, parts []publish.PartFile) error {
+	for _, name := range j.Disk.Names() {
+		changes, err := j.Node.Changes(e.ctx, nodeapi.Compare{VM: j.Disk.VM, ID: j.Disk.ID, Disk: name})
+		if err == nil && changes.Written {
+			err = snapshot.FurtherDiskWritten(name)
+		}
+		if err != nil {
+			return fmt.Errorf("nothing is published: %w", withoutAdvice(err))
+		}
+	}
 	patch, release, err := commit.Open(e.ctx, j.Node, nodeapi.Compare{VM: j.Disk.VM, ID: j.Disk.ID}, e.log)
 	if err != nil {
 		return fmt.Errorf("nothing is published: %w", withoutAdvice(err))

@@ -32,11 +32,25 @@ func (d Disk) isNamedIn(arguments []string) bool {
 	return slices.ContainsFunc(append([]string{d.File}, d.Sockets...), func(path string) bool { return nodeapi.NamesSocket(strings.Join(arguments, " "), path) })
 }
 
+// writeBack gives the node what a script has stored in a mapping of the disk's file, which QEMU would read too.
+func (d Disk) writeBack() error {
+	if d.File == "" {
+		return nil
+	}
+	file, err := openUnpolled(d.File)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return file.Sync()
+}
+
 // machine is all that a guest relies on, and that its memory and its devices' state do not hold.
 type machine struct {
 	Type        string `json:"type"`
 	Accelerator string `json:"accelerator"`
 	Memory      int64  `json:"memory"`
+	LowMemory   int64  `json:"low_memory"` // what lies below 4 GiB, which decides each page's address
 	Processors  int    `json:"processors"`
 	Processor   string `json:"processor"`
 	// Features has the bits that are set in the registers of CPUID, by leaf, subleaf and register.
@@ -55,6 +69,7 @@ func (m machine) differsFrom(saved machine) error {
 	}{
 		{"machine type", m.Type, saved.Type},
 		{"accelerator", m.Accelerator, saved.Accelerator},
+		{"memory below 4 GiB", m.LowMemory, saved.LowMemory},
 		{"number of processors", m.Processors, saved.Processors},
 		{"processor", m.Processor, saved.Processor},
 		{"-kernel", m.Kernel, saved.Kernel},
@@ -149,6 +164,7 @@ func (s *survey) machine() (machine, error) {
 		Processor: s.property(first, "vendor") + " " + strings.TrimSuffix(s.property(first, "type"), "-x86_64-cpu"),
 		Kernel:    s.content(s.property("/machine", "kernel")), Initrd: s.content(s.property("/machine", "initrd")), Append: s.property("/machine", "append"),
 	}
+	s.ask("qom-get", object{"path": "/machine/unattached/ram-below-4g[0]", "property": "size"}, &m.LowMemory)
 	return m, s.err
 }
 
@@ -174,7 +190,7 @@ var (
 	// between releases of QEMU that can load each other's streams.
 	chosenDevice = lazy.Regexp(`^(isa-serial|virtio-|e1000|rtl8139|vmxnet|ne2k|pcnet|i825[56]|VGA|cirrus|qxl|vmware-svga)`)
 	// telling are the properties by which a guest tells like devices apart. It keeps the values that it has read.
-	telling = []string{"addr", "channel", "scsi-id", "lun", "unit", "port", "nr", "index", "mac", "serial"}
+	telling = []string{"addr", "channel", "scsi-id", "lun", "unit", "port", "nr", "index", "mac", "serial", "logical_block_size"}
 )
 
 // devices describes each device that the command has chosen, with what its drive holds.
@@ -258,6 +274,18 @@ func (s *survey) diskOf(d drive) int {
 	return best
 }
 
+// layerOption matches what tells of a layer, in the JSON that QEMU gives as the name of a file with such options.
+var layerOption = lazy.Regexp(`"offset": |"driver": "[^"]*"`)
+
+// isWhole reports whether a drive's file shows each of a disk's bytes in its own place.
+func isWhole(file string) bool {
+	return !slices.ContainsFunc(layerOption().FindAllString(file, -1), func(option string) bool {
+		return !slices.Contains(plainFormats, strings.Trim(strings.TrimPrefix(option, `"driver": `), `"`))
+	})
+}
+
+var plainFormats = []string{"raw", "nbd", "file"}
+
 func isSameFile(a, b string) bool {
 	first, firstErr := os.Stat(a)
 	second, secondErr := os.Stat(b)
@@ -279,8 +307,10 @@ func (s *survey) drives() map[string]string {
 		switch {
 		case strings.HasPrefix(d.Device, "/machine/system.flash"):
 			content = "firmware" // the stream has all of it, and QEMU writes that to the file
-		case in.Backings > 0, disk >= 0 && !slices.Contains([]string{"raw", "nbd", "file"}, in.Format):
+		case in.Backings > 0, disk >= 0 && !slices.Contains(plainFormats, in.Format):
 			s.refuse("the drive %s reads through a backing file or the format %s, so what it holds is out of sight: give QEMU the disk itself", cmp.Or(d.Name, d.Device), in.Format)
+		case disk >= 0 && !isWhole(in.File):
+			s.refuse("the drive %s reads through an offset or another layer, so what it holds is out of sight: give QEMU the disk itself", cmp.Or(d.Name, d.Device))
 		case disk == 0:
 			content, hasDisk = "the image's disk", true
 		case disk > 0:
@@ -302,8 +332,8 @@ func (s *survey) drives() map[string]string {
 func (s *survey) content(name string) string {
 	if name == "" || s.err != nil {
 		return ""
-	} else if s.parts != "" && filepath.Dir(name) == s.parts {
-		return "part:" + filepath.Base(name) // the image's digest covers it
+	} else if part := filepath.Base(name); s.parts != "" && filepath.Dir(name) == s.parts && !IsOwnPart(part) && part != nodeapi.SharedDisk {
+		return "part:" + part // the snapshot has it as the image that booted did
 	}
 	sum, err := hashFile(s.resolve(name))
 	if err != nil {

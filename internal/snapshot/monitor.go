@@ -32,7 +32,10 @@ type message struct {
 	Return json.RawMessage
 	Error  *struct{ Desc string }
 	Event  string
-	Data   struct{ Status string }
+	Data   struct {
+		Status string
+		Guest  bool // has caused the event
+	}
 }
 
 // openMonitor waits for QEMU's greeting, which comes once the machine is built.

@@ -73,7 +73,7 @@ func TestACommandKeepsItsOwnAgentAndItsConsolesMonitor(t *testing.T) {
 }
 
 func TestADescriptionOfVersion1OpensAndALaterOneIsRefused(t *testing.T) {
-	const stored = `{"version":1,"qemu":"7.2.22","machine":{"type":"pc-q35-7.2","accelerator":"tcg","memory":268435456,"processors":2,` +
+	const stored = `{"version":1,"qemu":"7.2.22","machine":{"type":"pc-q35-7.2","accelerator":"tcg","memory":268435456,"low_memory":268435456,"processors":2,` +
 		`"processor":"AuthenticAMD qemu64","features":{"0x1.0.ECX":2147491841},"devices":["isa-serial (bus=isa.0 index=0)"],` +
 		`"kernel":"part:kernel","initrd":"xxh3:efa51cc33bf3bc5e","append":"quiet"},"agent":true}`
 	read := func(text string) (description, error) {
@@ -98,5 +98,24 @@ func TestAGuestThatWasResetOrRanOnIsNotSaved(t *testing.T) {
 		if err := checkUndisturbed(events); (err == nil) != passes {
 			t.Errorf("%s gave %v", names, err)
 		}
+	}
+}
+
+func TestAGuestThatStoppedJustBeforeItsSaveIsNotSaved(t *testing.T) {
+	section := func(status string) string {
+		return "\x04\x00\x00\x00\x2a\x0bglobalstate\x00\x00\x00\x00\x00\x00\x00\x01\x00\x00\x00" + string(rune(len(status)+1)) + status + "\x00\x00"
+	}
+	for state, passes := range map[string]bool{
+		section("running") + `{"name": "globalstate"}`: true, section("paused"): false, section("shutdown"): false,
+		section("running") + section("paused"): false, "\x0bglobalstate": false, "": false,
+	} {
+		if err := checkRunning([]byte(state)); (err == nil) != passes {
+			t.Errorf("%q gave %v", state, err)
+		}
+	}
+	var poweredOff message
+	must.Pass(t, json.Unmarshal([]byte(`{"event":"SHUTDOWN","data":{"guest":true,"reason":"guest-shutdown"}}`), &poweredOff))
+	if checkUndisturbed([]message{{Event: "MIGRATION"}, poweredOff}) == nil {
+		t.Error("a guest that had powered off is saved")
 	}
 }

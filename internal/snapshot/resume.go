@@ -74,6 +74,11 @@ func (r *Resume) prepare(ctx context.Context, g *guest) ([]string, error) {
 }
 
 func (r *Resume) drive(ctx context.Context, g *guest) error {
+	for _, disk := range r.Disks {
+		if err := disk.writeBack(); err != nil {
+			return err
+		}
+	}
 	if err := r.CheckUnwritten(ctx); err != nil {
 		return err
 	}

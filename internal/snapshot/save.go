@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -20,8 +21,6 @@ type Save struct {
 	Ready string // a shell command, which is repeated until it succeeds
 	Parts string // the folder with the parts of the image that boots, or ""
 	Disks []Disk
-	// CheckUnwritten is as in Resume.
-	CheckUnwritten func(context.Context) error
 	// Stopped is called once the guest has stopped for good. The disk belongs with the parts for as long as it stays as it is then.
 	Stopped func(context.Context) error
 	Log     *slog.Logger
@@ -75,7 +74,7 @@ func (s *Save) LastTry() string { return s.wait.lastTry() }
 
 func (s *Save) files() []*os.File { return []*os.File{s.parts[MemoryPart]} }
 
-func (s *Save) prepare(ctx context.Context, g *guest) ([]string, error) {
+func (s *Save) prepare(_ context.Context, g *guest) ([]string, error) {
 	size, err := g.checkOptions()
 	if err != nil {
 		return nil, err
@@ -83,13 +82,6 @@ func (s *Save) prepare(ctx context.Context, g *guest) ([]string, error) {
 		return nil, Refusal{errors.New("the command starts a second QEMU on the job's disk")}
 	} else if err := s.parts[MemoryPart].Truncate(size); err != nil {
 		return nil, err
-	}
-	if len(s.Disks) > 1 { // QEMU counts only its own writes to them
-		if err := s.CheckUnwritten(ctx); errors.Is(err, ErrWritten) {
-			return nil, Refusal{errors.New("a VM with further disks must be unwritten when QEMU starts")}
-		} else if err != nil {
-			return nil, err
-		}
 	}
 	s.OnConsole = g.options.has("nographic") || slices.ContainsFunc(g.options, option.usesStdio)
 	return g.options.with(additions{memoryPath: descriptorPath(g.Files[1]), memorySize: size, memoryAccess: "share=on", monitor: g.Monitor, agent: g.Files[0]}), nil
@@ -107,8 +99,6 @@ func (s *Save) drive(ctx context.Context, g *guest) error {
 	if err != nil {
 		return err
 	} else if err := s.stop(g); err != nil {
-		return err
-	} else if err := survey.checkFurtherDisks(); err != nil {
 		return err
 	} else if err := s.Stopped(ctx); err != nil {
 		return err
@@ -138,7 +128,7 @@ func (s *Save) describe(survey *survey, booted machine) (d description, err erro
 	if err != nil {
 		return d, err
 	} else if state.Status != "running" {
-		return d, fmt.Errorf("the guest is not running: QEMU calls it %s", state.Status)
+		return d, notRunning(state.Status)
 	} else if err := now.differsFrom(booted); err != nil {
 		return d, fmt.Errorf("the machine or one of its files has changed since QEMU started: %w", err)
 	}
@@ -152,10 +142,34 @@ func (s *Save) stop(g *guest) error {
 	if err := g.monitor.call("migrate-set-parameters", object{"max-bandwidth": int64(1) << 40}, nil); err != nil {
 		return err
 	}
-	return g.monitor.migrate("migrate", func(stream net.Conn) error {
-		_, err := io.Copy(s.parts[StatePart], stream)
+	var state []byte
+	err := g.monitor.migrate("migrate", func(stream net.Conn) (err error) {
+		state, err = io.ReadAll(io.TeeReader(stream, s.parts[StatePart]))
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	return checkRunning(state)
+}
+
+// checkRunning refuses a stream whose clones would stand still. Only the stream can tell, since a guest may stop at any time until QEMU stops it.
+func checkRunning(state []byte) error {
+	// The section comes after all that a guest can write. Its name is followed by its instance, its version and the text's length.
+	const section, numbers = "\x0bglobalstate", 12
+	at := bytes.LastIndex(state, []byte(section))
+	if at < 0 {
+		return errors.New("QEMU's state does not say whether the guest was running")
+	}
+	status, _, _ := bytes.Cut(state[min(at+len(section)+numbers, len(state)):], []byte{0})
+	if string(status) != "running" {
+		return notRunning(string(status))
+	}
+	return nil
+}
+
+func notRunning(status string) error {
+	return fmt.Errorf("the guest is not running: QEMU calls it %.40s", status)
 }
 
 // checkUndisturbed judges the events from the start of the successful --ready on.
@@ -167,6 +181,8 @@ func checkUndisturbed(events []message) error {
 			saving = true
 		case e.Event == "RESET" || e.Event == "GUEST_PANICKED":
 			return errors.New("the guest was reset or panicked after --ready had last begun")
+		case e.Event == "SHUTDOWN" && e.Data.Guest: // QEMU may finish a migration before it heeds that
+			return errors.New("the guest powered off while it was being saved")
 		case e.Event == "RESUME" && saving:
 			return errors.New("another monitor let the guest go on while it was being saved")
 		}
@@ -174,24 +190,9 @@ func checkUndisturbed(events []message) error {
 	return nil
 }
 
-// checkFurtherDisks refuses a guest that has changed one, since each clone gets it as it was attached.
-func (s *survey) checkFurtherDisks() error {
-	var counts []struct {
-		Device string `json:"qdev"`
-		Stats  struct {
-			Writes   int64 `json:"wr_operations"`
-			Discards int64 `json:"unmap_operations"`
-		}
-	}
-	s.ask("query-blockstats", nil, &counts)
-	for _, d := range s.loadedDrives() {
-		for _, c := range counts {
-			if disk := s.diskOf(d); disk > 0 && c.Device == d.Device && c.Stats.Writes+c.Stats.Discards > 0 {
-				s.refuse("the guest has written to its disk %s, and a snapshot holds only the first: leave the others unwritten until the job begins", s.disks[disk].Name)
-			}
-		}
-	}
-	return s.err
+// FurtherDiskWritten is the cause for a further disk that no clone would get as the guest has seen it.
+func FurtherDiskWritten(name string) error {
+	return Refusal{fmt.Errorf("the guest or the command has written to its disk %s, and a snapshot holds only the first: leave the others unwritten until the job begins", name)}
 }
 
 func (s *Save) explain(err error) error {

@@ -123,6 +123,7 @@ func TestASnapshotResumesByAnyCommandThatBuildsItsMachine(t *testing.T) {
 		f.resumes("snap -- flock lock " + qemu + "-drive file={uri},format=raw,if=virtio")
 		f.resumes("snap -- " + qemu + "-blockdev {blockdev} -device virtio-blk,drive=disk")
 		f.resumes("snap -- " + qemu + "-drive file={file},format=raw,if=virtio")
+		f.resumes("snap --standalone --cache-dir cache -- " + qemu + "-drive file={file},format=raw,if=virtio")
 		f.resumes("snap -- sh -c '" + qemuSystem + " --version && cd / && " + qemu + `-drive "$SWARMBOOT_DRIVE"'`)
 		f.ends("run snap -- sh -c 'for i in 1 2; do "+qemu+`-drive "$SWARMBOOT_DRIVE" <keys; done'`, 0, "next QEMU boots", "#@")
 		f.boots("snap --boot -- " + bareQEMU + "-m 32" + toRun)
@@ -195,9 +196,11 @@ func TestACommandThatDoesNotFitASnapshotIsRefusedBeforeAGuestRuns(t *testing.T) 
 		f.save("--name snap", fitting)
 		f.resumes("snap -- " + bareQEMU + fitting + toRun)
 		for options, cause := range map[string]string{
-			fitting + "-m 128":                                     "needs -m 64M",
-			fitting + "-M q35":                                     "machine type",
-			fitting + "-M pc-i440fx-6.2":                           "machine type",
+			fitting + "-m 128":                  "needs -m 64M",
+			fitting + "-M q35":                  "machine type",
+			fitting + "-M pc-i440fx-6.2":        "machine type",
+			fitting + "-M max-ram-below-4g=32M": "below 4 GiB",
+			fitting + "-global virtio-blk-device.logical_block_size=4096 -global virtio-blk-device.physical_block_size=4096": "logical_block_size=4096",
 			fitting + "-smp 2":                                     "number of processors",
 			fitting + "-cpu Nehalem":                               "its processor is",
 			fitting + "-cpu qemu64,-sse3":                          "other features",
@@ -217,6 +220,9 @@ func TestACommandThatDoesNotFitASnapshotIsRefusedBeforeAGuestRuns(t *testing.T) 
 		f.refuses("snap --size 8MiB -- "+bareQEMU+fitting+toRun, "of 8388608 bytes")
 		f.refuses("snap --read-only -- "+bareQEMU+fitting+toRun, "read-only")
 		f.refuses("snap -- "+bareQEMU+fitting+toRun+",snapshot=on", "backing file")
+		f.refuses("snap -- "+bareQEMU+fitting+toRun+",offset=512", "through an offset")
+		tool(t, "qemu-img", "create", "-f", "qcow2", f.path("between"), "4M")
+		f.refuses("snap -- "+bareQEMU+fitting+"-blockdev {blockdev} -blockdev qcow2,file.driver=file,file.filename=between,backing=disk,node-name=between -blockdev raw,file=between,node-name=top -device virtio-blk,drive=top", "another layer")
 		f.refuses("snap -- "+bareQEMU+fitting+"-drive file=base.raw,format=raw,if=virtio", "not given the job's disk")
 		f.refuses(`snap -- sh -c '/usr/bin/`+bareQEMU+`-drive "$SWARMBOOT_DRIVE"'`, "by its path")
 		// A script that would wait for its guest is ended.
@@ -229,6 +235,7 @@ func TestMemoryNeverStartsOnAnotherDisk(t *testing.T) {
 	t.Parallel()
 	f := newSnapshotFarm(t, installedQEMU)
 	const job, write = " -- " + bareQEMU + toRun, `qemu-io -f raw -c "write 1M 4k" "$SWARMBOOT_URI" >/dev/null`
+	tool(t, "python3", "--version")
 	f.save("--name snap --tag booted", "")
 
 	f.ends("run snap --vm clean --keep-on-failure -- false", 1)
@@ -240,6 +247,12 @@ func TestMemoryNeverStartsOnAnotherDisk(t *testing.T) {
 	f.ends(`run snap --vm written --resume -- sh -c '[ -z "$SWARMBOOT_PART_MEMORY$SWARMBOOT_PART_STATE" ]'`, 0)
 	f.boots("snap --vm written --resume --boot" + job)
 	f.refuses("snap -- sh -c '"+write+"; "+bareQEMU+`-serial stdio -drive "$SWARMBOOT_DRIVE"'`, "has been written to")
+
+	f.write("mapper", []byte(`import mmap, subprocess, sys
+with open(sys.argv[1], "r+b") as file, mmap.mmap(file.fileno(), 0) as pages:
+    pages[9999] = 1
+    subprocess.run(sys.argv[2:])`))
+	f.refuses("snap -- python3 mapper {file} sh -c '"+bareQEMU+`-serial stdio -drive "file=$SWARMBOOT_FILE,format=raw,if=virtio"'`, "has been written to")
 
 	// Nothing that is made from a snapshot's disk is a snapshot.
 	f.run("commit written --name committed")
@@ -259,6 +272,12 @@ func TestMemoryNeverStartsOnAnotherDisk(t *testing.T) {
 	if output, code := f.typed("run booted --vm tagged --resume -- " + bareQEMU + "-m 192" + toRun); code == 0 {
 		t.Errorf("the tag's new memory started on its old disk:\n%s", output)
 	}
+
+	// Each image's folder has its own disk.img.
+	const published = `-- sh -c '` + bareQEMU + `-serial file:console -drive "$SWARMBOOT_DRIVE" -drive "file=${SWARMBOOT_PART_ANY%/*}/disk.img,format=raw,if=virtio,readonly=on"'`
+	f.run("publish base.raw --force-raw --name parted --part any=keys")
+	f.ends(`snapshot parted --name changed --ready '`+write+`' `+published, 0)
+	f.refuses("changed "+published, "the devices differ")
 
 	f.image("data.raw", "gen:16MiB")
 	f.run("publish data.raw --name data")
@@ -291,9 +310,12 @@ func TestNothingIsPublishedOfAGuestThatWasNotSavedWhole(t *testing.T) {
 	}
 	f.ends("snapshot base --name snap --overlay-limit 1MiB"+monitor(`virtio0 \"write -P 1 1M 3M\"`), 1, "nothing is published")
 	f.ends("snapshot base --name snap --disk d=blank:4MiB"+monitor(`virtio1 \"aio_write 0 4k\"`)+" -drive {drive:d}", 2, "has written to its disk d")
+	f.ends(`snapshot base --name snap --disk d=blank:4MiB --ready 'qemu-io -f raw -c "write 0 4k" "$SWARMBOOT_URI_D"' -- `+bareQEMU+toSave+" -drive {drive:d}", 2, "has written to its disk d")
 	if names := f.names(); names != "base" {
 		t.Errorf("the images are %s", names)
 	}
+	f.run("publish base.raw --force-raw --name stateful --part state=keys")
+	f.ends("snapshot stateful --name snap"+onceBooted+"-- "+bareQEMU+toSave, 2, "has a part named state")
 	f.wantNoDisks()
 }
 

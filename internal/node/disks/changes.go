@@ -70,7 +70,8 @@ func (t *Table) Changes(caller context.Context, c nodeapi.Compare) (nodeapi.Chan
 		found := comparison{ctx: caller, clients: v.clients, images: t.boots.Images, vm: c.VM, disk: slots.NewDisk(v.disk, slot, disk.Size), revision: v.disk.Revision(), reads: v.boot.Commit}
 		found.image.Digest, found.image.Size = disk.Digest, disk.ImageSize
 		found.blank = disk.Blank()
-		return nodeapi.Changes{Disk: described, Revision: found.revision, Kept: found.kept, Data: found.data}, nil
+		written, err := found.disk.Changed(0, disk.Size)
+		return nodeapi.Changes{Disk: described, Revision: found.revision, Written: written, Kept: found.kept, Data: found.data}, err
 	})
 }
 

@@ -25,6 +25,7 @@ type Compare struct {
 type Changes struct {
 	Disk     Disk                 `json:"disk"`
 	Revision string               `json:"revision"`
+	Written  bool                 `json:"written"` // this one of the VM's disks has been written or zeroed
 	Kept     List[index.Reusable] `json:"kept"`
 	Data     List[index.Range]    `json:"data"`
 }
@@ -74,7 +75,7 @@ func (l List[T]) writeTo(w *bufio.Writer) error {
 
 // stream implements streamer.
 func (c Changes) stream(to io.Writer) error {
-	head, err := json.Marshal(map[string]any{"disk": c.Disk, "revision": c.Revision})
+	head, err := json.Marshal(map[string]any{"disk": c.Disk, "revision": c.Revision, "written": c.Written})
 	if err != nil {
 		return err
 	}
