@@ -117,7 +117,9 @@ func (h *holder) enter(ctx context.Context, forOthers bool) error {
 			}
 			if !errors.Is(err, errUnknown) {
 				unknownSince = time.Time{}
-			} else if unknownSince = cmp.Or(unknownSince, time.Now()); time.Since(unknownSince) > holdersWithin {
+			} else if unknownSince.IsZero() {
+				unknownSince = time.Now()
+			} else if time.Since(unknownSince) > holdersWithin {
 				return errAsleep
 			}
 			return err
