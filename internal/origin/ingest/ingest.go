@@ -80,6 +80,7 @@ type Uploads struct {
 
 	leases    leaseTable
 	finding   *semaphore.Weighted // leaves half of the cores to guests
+	verifiers originapi.Verifiers // of all uploads
 	crowdedAt atomic.Int64        // see crowdedTime; in Unix nanoseconds
 
 	unread     sync.Map // the store.Record, by name, of each image that was recorded before it was reread
@@ -96,6 +97,7 @@ func New(config Config) *Uploads {
 		ctx:        config.Tasks.Context(),
 		leases:     leaseTable{releases: semaphore.NewWeighted(MaxLeases), commits: semaphore.NewWeighted(maxCommits), sendingCommits: semaphore.NewWeighted(MaxLeases)},
 		finding:    semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)+1) / 2),
+		verifiers:  originapi.NewVerifiers(),
 		unreadFile: unreadFile{recalled: make(chan struct{})},
 	}
 	u.recallUnread()

@@ -98,7 +98,7 @@ func (u *Uploads) receive(w http.ResponseWriter, r *http.Request, peers []*origi
 	see, end := u.watchUpload(showing)
 	defer end()
 	tally, err := originclient.RelayPieces(r.Context(), peers, showing, r.Body, func(pieces io.Reader) (uint64, error) {
-		return originapi.StorePieces(u.config.Store, pieces, originapi.Watcher{See: see, Crowded: u.noteCrowded})
+		return originapi.StorePieces(u.config.Store, pieces, originapi.Watcher{Verifiers: u.verifiers, See: see, Crowded: u.noteCrowded})
 	})
 	if err == nil {
 		_, _ = fmt.Fprint(w, tally) // fails only if the caller has gone

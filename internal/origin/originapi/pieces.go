@@ -64,8 +64,16 @@ func readFrame(r io.Reader, buf *[piece.MaxStored]byte, known uint32) (name piec
 	return name, buf[:size], flags, err
 }
 
-// A Watcher follows a stream of pieces. Either function may be nil.
+// Verifiers bound the batches that are verified at once, each of which takes a core and about 4 MB.
+type Verifiers chan struct{}
+
+// NewVerifiers leaves half of the cores to guests.
+func NewVerifiers() Verifiers { return make(Verifiers, max(2, runtime.GOMAXPROCS(0)/2)) }
+
+// A Watcher follows a stream of pieces. Any field may be nil.
 type Watcher struct {
+	// Verifiers are shared with other streams. By default the stream has its own.
+	Verifiers Verifiers
 	// See is shown each piece that comes whole, in turn and before it is verified.
 	See func(piece.Name, []byte)
 	// Crowded is called after each CrowdPeriod in which the stream has waited more for the verifiers than for the link.
@@ -76,6 +84,9 @@ type Watcher struct {
 // It fails with store.ErrIncomplete if a recipe does not give its piece. The tally is store.Writer's.
 func StorePieces(st *store.Store, stream io.Reader, watcher Watcher) (tally uint64, err error) {
 	stream = bufio.NewReaderSize(stream, verifyBatchBytes)
+	if watcher.Verifiers == nil {
+		watcher.Verifiers = NewVerifiers()
+	}
 	var committing errgroup.Group // one writer, while the next receives
 	for ended := false; !ended && err == nil; {
 		var writer *store.Writer
@@ -139,7 +150,6 @@ func (s *verifyBatch) addTo(st *store.Store, writer *store.Writer) (err error) {
 // receive adds about commitBytes or commitPieces, and reports whether the stream has ended.
 func receive(st *store.Store, writer *store.Writer, stream io.Reader, watcher Watcher) (ended bool, err error) {
 	adding, failed := errgroup.WithContext(context.Background())
-	adding.SetLimit(max(2, runtime.GOMAXPROCS(0)/2)) // one stream leaves cores for guests
 	waited, since := time.Duration(0), time.Now()
 	for bytes, pieces := 0, 0; bytes < commitBytes && pieces < commitPieces && failed.Err() == nil; {
 		s := verifyBatches.Get(func() *verifyBatch { return new(verifyBatch) })
@@ -151,7 +161,9 @@ func receive(st *store.Store, writer *store.Writer, stream io.Reader, watcher Wa
 			}
 		}
 		began := time.Now()
+		watcher.Verifiers <- struct{}{}
 		adding.Go(func() error {
+			defer func() { <-watcher.Verifiers }()
 			defer verifyBatches.Put(s)
 			return s.addTo(st, writer)
 		})
