@@ -1,9 +1,10 @@
 #!/usr/bin/env bash
 # Usage: rebuild.sh FIRST NEXT
 # Prints the seconds until the raw image NEXT is bootable on two origins that hold FIRST, and the bytes that it took.
-# FIRST may also be a store that has it under the name "first".
+# Without DISK, FIRST may also be a store that has it under the name "first".
 #   UPLINK   the publisher's link in Mb/s, and MBIT each origin's (default: no limit)
 #   CORES    gives the publisher and each origin so many cores of their own
+#   DISK     each origin has a disk that reads so many MB a second, and packs FIRST for itself
 #   OTHER    more builds, which take turns with BIN
 #   BUILDER  a shell command that writes the file $1 from NEXT, which is $2. The time then counts from its end.
 #   FOLLOW   0 publishes only after the builder, as older releases must
@@ -13,14 +14,22 @@
 source "$(dirname "$0")/lib.sh"
 # shellcheck source=bench/links.sh
 source bench/links.sh
+source bench/disks.sh
 
 first=$1 next=$2
 export SWARMBOOT_KEY=$dir/key XDG_CACHE_HOME=$dir/cache
 "$BIN" keygen --out "$dir/key" &>/dev/null
-if [[ ! -d $first ]]; then
-	"$BIN" publish "$first" --name first --store "$dir/first" &>/dev/null
-	first=$dir/first
-fi
+trap 'remove_disks; finish' EXIT
+for machine in 2 3; do
+	store=$dir/disk$machine/first
+	mkdir "$dir/disk$machine"
+	[[ -z ${DISK:-} ]] || add_disk "$dir/disk$machine" $(($(du -sm "$first" | cut -f 1) / 2 + 2048)) -rate "$DISK"
+	if [[ -d $first ]]; then
+		cp -al "$first" "$store"
+	else
+		"$BIN" publish "$first" --name first --store "$store" &>/dev/null
+	fi
+done
 add_machines "${UPLINK:-0}" "${MBIT:-0}"
 
 publisher() { (on 1 "$@"); }
@@ -41,8 +50,8 @@ release() {
 measure() {
 	local pids=() machine began
 	for machine in 2 3; do
-		cp -al "$first" "$dir/store$machine"
-		on $machine "$1" origin --store "$dir/store$machine" --listen "10.87.0.$machine:27400" --peers "$origins" --monitor off --log-level error &
+		cp -al "$dir/disk$machine"/{first,store}
+		on $machine "$1" origin --store "$dir/disk$machine/store" --listen "10.87.0.$machine:27400" --peers "$origins" --monitor off --log-level error &
 		pids+=($!)
 	done
 	await publisher "$1" tag first ready --origins "$origins"
@@ -58,7 +67,7 @@ measure() {
 	awk '{ printf " and %.1f CPU-s\n", ($14 + $15) / 100 }' "/proc/${pids[0]}/stat"
 	kill "${pids[@]}"
 	wait
-	rm -rf "$dir"/store? "$dir/built.raw" "$dir/cache"
+	rm -rf "$dir"/disk?/store "$dir/built.raw" "$dir/cache"
 }
 
 read -ra others <<<"${OTHER:-}"
