@@ -10,7 +10,6 @@ import (
 // This file deals a release's rereading among the origins. Nobody assigns the parts. Each origin begins at its own end of the packs,
 // tells the others which pieces it has found sound, and leaves out those that it hears of. So they meet where their speeds
 // put them, and an origin that hears nothing reads everything. Their packs need not be alike: that only keeps the parts in long runs.
-// Until the image's index is known, they deal what the publisher asks about; see backlog.take.
 
 // tellKeys is the most pieces that are told, or heard, at once.
 const tellKeys = 8192
@@ -35,13 +34,11 @@ func (p *Proof) Deal(seat Seat) {
 	p.store.rereader.change(func() { p.seat = seat })
 }
 
-// headStart is the seat and the demand for reading that is done before anybody asks for a verdict.
-// After that, it would only cross the path of the reading for the verdict.
-func (p *Proof) headStart() (Seat, demand) {
+// headStart is the demand for reading that is done before anybody asks for a verdict.
+func (p *Proof) headStart() demand {
 	p.store.rereader.mu.Lock()
 	defer p.store.rereader.mu.Unlock()
-	dealt := p.seat != Seat{} && !p.judging.Load()
-	return p.seat, demand{urgent: dealt, dealt: dealt}
+	return demand{urgent: p.seat != Seat{}, dealt: p.seat != Seat{}}
 }
 
 // A teller has the copies that a call of Tell has yet to pass on. The rereader's lock guards it.

@@ -2,84 +2,43 @@ package store
 
 import (
 	"context"
-	"slices"
 	"sync"
 )
 
-const (
-	// A stretch is so many pieces that were found one after another. They fill about a pack, and fewer would read many windows twice.
-	stretchPieces = 4096
-	// stretchesAtOnce keep the device busy while one ends and the next is looked up.
-	stretchesAtOnce = 2
-)
+// rereadBatch pieces fill about a pack. Smaller batches would read many windows twice.
+const rereadBatch = 4096
 
 // A backlog has pieces that wait to be read. It is safe for concurrent use.
 type backlog struct {
-	mu        sync.Mutex
-	filling   []key
-	stretches []stretch     // the oldest first
-	filled    int           // stretches so far
-	waiting   chan struct{} // has a token if there are some
+	mu      sync.Mutex
+	keys    []key
+	batched chan struct{} // has a token once they make a batch
 }
 
-type stretch struct {
-	number int
-	keys   []key
-}
-
-func newBacklog() *backlog { return &backlog{waiting: make(chan struct{}, 1)} }
+func newBacklog() *backlog { return &backlog{batched: make(chan struct{}, 1)} }
 
 func (b *backlog) add(keys []key) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.filling = append(b.filling, keys...)
-	for ; len(b.filling) >= stretchPieces; b.filled++ {
-		b.stretches, b.filling = append(b.stretches, stretch{b.filled, b.filling[:stretchPieces]}), b.filling[stretchPieces:]
-	}
-	b.signal()
-}
-
-// signal needs mu.
-func (b *backlog) signal() {
-	if len(b.stretches) > 0 && len(b.waiting) == 0 {
-		b.waiting <- struct{}{}
+	b.keys = append(b.keys, keys...)
+	if len(b.keys) >= rereadBatch && len(b.batched) == 0 {
+		b.batched <- struct{}{}
 	}
 }
 
-// take returns what a seat should read next. One that is alone takes everything.
-//
-// Origins are asked the same questions, so their stretches are nearly the same, and each is a few long runs in anyone's packs.
-// They are dealt in turn. A seat that has read its own takes the newest of the others', which their owners would come to last.
-// Meeting in the packs would not do for so few pieces, since each origin has spread them over its open packs in its own way.
-func (b *backlog) take(seat Seat) (keys []key) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	defer b.signal()
-	if seat.Among <= 1 || len(b.stretches) == 0 {
-		for _, s := range b.stretches {
-			keys = append(keys, s.keys...)
-		}
-		b.stretches = nil
-		return keys
-	}
-	at := slices.IndexFunc(b.stretches, func(s stretch) bool { return s.number%seat.Among == seat.Number })
-	if at < 0 {
-		at = len(b.stretches) - 1
-	}
-	keys = b.stretches[at].keys
-	b.stretches = slices.Delete(b.stretches, at, at+1)
-	return keys
-}
-
-// drain calls read whenever there is something to take, until ctx ends.
-func (b *backlog) drain(ctx context.Context, read func()) {
+// drain passes take each batch, until ctx ends.
+func (b *backlog) drain(ctx context.Context, take func([]key)) {
 	for {
 		select {
-		case <-b.waiting:
-			read()
+		case <-b.batched:
 		case <-ctx.Done():
 			return
 		}
+		b.mu.Lock()
+		batch := b.keys
+		b.keys = nil
+		b.mu.Unlock()
+		take(batch)
 	}
 }
 
@@ -89,17 +48,11 @@ func (l *Lease) Reread(ctx context.Context) {
 	var reading sync.WaitGroup
 	defer reading.Wait()
 	later := newBacklog()
-	for range stretchesAtOnce {
-		reading.Go(func() {
-			l.unread.drain(ctx, func() {
-				seat, d := l.Proof.headStart()
-				keys := l.unread.take(seat)
-				l.Proof.readAhead(ctx, keys, d)
-				later.add(keys)
-			})
-		})
-	}
-	later.drain(ctx, func() { l.Proof.readAhead(ctx, later.take(Seat{}), demand{}) })
+	reading.Go(func() { later.drain(ctx, func(batch []key) { l.Proof.readAhead(ctx, batch, demand{}) }) })
+	l.unread.drain(ctx, func(batch []key) {
+		l.Proof.readAhead(ctx, batch, l.Proof.headStart())
+		later.add(batch)
+	})
 }
 
 // readAhead leaves any failure to the reading that asks for a verdict.

@@ -18,8 +18,6 @@ type Proof struct {
 	began uint64           // on the rereader's clock
 	old   map[string]*pack // the packs that the store had then, by name
 	bytes atomic.Int64
-	// judging is set once a dealt verdict has been asked for.
-	judging atomic.Bool
 
 	// The rereader's lock guards the rest.
 	sound   rowSet
@@ -68,7 +66,6 @@ func (p *Proof) DamagedUrgently(ctx context.Context, r Record) ([]piece.Ref, err
 
 // DamagedDealt is DamagedUrgently, but does not read the pieces that another origin has, as far as Hear still says so at the end.
 func (p *Proof) DamagedDealt(ctx context.Context, r Record) ([]piece.Ref, error) {
-	p.judging.Store(true)
 	return p.damaged(ctx, r, demand{urgent: true, dealt: true})
 }
 

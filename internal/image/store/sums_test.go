@@ -96,7 +96,7 @@ func TestALeaseReadsEachPieceOnce(t *testing.T) {
 }
 
 func TestALeaseRereadsWhileTheUploadGoesOn(t *testing.T) {
-	s, m := open(t, crashfs.New(1), "store"), newImage("rc", 0, stretchPieces, 1)
+	s, m := open(t, crashfs.New(1), "store"), newImage("rc", 0, rereadBatch, 1)
 	s.packBytes = 1 << 20
 	must.Pass(t, m.publish(s))
 	flip(t, s, m.pieces[17])
