@@ -258,6 +258,7 @@ Entries from before 0.7.0 name scripts in `test/known`. Those are now in `test/s
 | Holding an early upload back until the digest is known | It took 6.21 s against 6.27. | [early-publish](early-publish.md) | 41e52ff |
 | Not asking the origins about a base's index pages | It gained nothing. | [reading-the-change](reading-the-change.md) | cb74d68 |
 | Reading a source without filling the page cache | It was slower. | [source-times](source-times.md) | 3659cac |
+| Dealing a rereading in stretches | It gained nothing on a small image, and has no figures on a large one. | [reading-beside-sending](reading-beside-sending.md#rereading) | 8d08cb0d |
 | Mapping the source | It was half as fast as reading. | [first-pass](first-pass.md) | 46e7f540 |
 | Cutting the directories of XFS and NTFS apart | Real rebuilds had as many new bytes. | [fewer-bytes](fewer-bytes.md) | 2384eabc |
 | More room for an overlay's segments | The publish was bound by processors. | [whole-wait](whole-wait.md) | 37421c5 |

@@ -49,6 +49,8 @@ Most of the way from 3.0 s had been made before, presumably by the 24 batches un
 
 ## What remains
 
+[Later work](reading-beside-sending.md#landing) took up these three.
+
 - Without the rule of crowding only 71 MB were sent, but the links then idled behind the offers of donors. **That variant has not been run with `/donors`,** and is the next thing to try.
 - An origin's peak memory still rises from 85 MB to between 320 and 460, in every variant. The smaller buffers for donors did not cure it. Each of an origin's three streams may have 16 verifiers on 32 cores, each with its own buffers and encoder,
   which may explain it. On four cores the peak was 170 MB. No heap profile was taken.

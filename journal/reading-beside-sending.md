@@ -90,6 +90,46 @@ This is a profile of a next release on tmpfs. **Nothing here was cut,** but for 
 
 So 8 cores need about 4 s, and the 2.7 that was estimated needs 12. Only [following the build](following-the-build.md) takes this work off the wait.
 
+## `landing`
+
+40 hosts on 32 cores. The builds are 1e59518f with the trial of stretches, which is below. 7247799c ran once, on another such machine.
+
+| Build | Until guests attach, s | The whole wait |
+|---|---|---|
+| 7247799c | 3.95 | 10.86 |
+| Defaults; the first was the machine's first storm | 2.00, 2.50 | 9.69, 9.32 |
+| No rule of crowding | 2.21 | 9.06 |
+| That, and recipes from the first batch | 2.36 | 8.86 |
+| Each stream has verifiers of its own | 2.46 | 9.17 |
+
+**Both targets are still missed,** at 0.51 to 0.63 and 0.86 to 0.89. The defaults' two runs span every variant's attach, so the rule of crowding is not shown to matter, and stays.
+The boots alone take 6.5 to 6.9 s, so a whole wait of 0.7 needs a publish of 1 s, which is under the links' floor of 1.1. `fresh` was not run again.
+
+An origin's peak memory was 248 MB in the one run that recorded it, against 320 to 460 before and 85 in 7247799c. A profile of allocations showed large buffers being made again and again:
+a `sync.Pool` keeps one for each processor, and drops it after two collections. They are now in free lists, as are libzstd's encoders (af0acaef). The streams of all uploads also share one bound on verifiers, which had been three times half the cores (1e59518f).
+The two were not measured apart. Recipes still add about 130 MB on a store of 30 GB, part of which is the index of donors.
+
+## Rereading
+
+**Beside guests on nbdfuse, the disk is the limit.** `bench/busy-origin.sh 2GiB` with that disk, on 32 cores, took 0.76 s when idle and 2.51, 2.53 and 2.50 beside 16 guests, or 3.3 times as long. They got 1,413 reads a second, and the worst took 28 ms.
+With no Swarmboot at work, `fio` read 1,505 MB/s there in eight streams of 1 MiB. Beside random reads like the guests', it read 555, and those got 2,292 of the 3,200 a second that they asked for.
+So the disk's own ratio is 2.7, and 1.5 could be had only by starving the guests.
+
+**The row for 16 GiB on disks of 1 GB/s still has no figures.** It was run with `DISK=1000 CORES=8 bench/rebuild.sh` and with `bench/changes.sh`, and both were stopped by time limits of 200 and 110 s.
+On that machine `bench/device` logged a line for each read of 1 MiB, which had pushed the results out of the output that was kept. Send its standard error elsewhere.
+
+**Dealing in stretches was tried, and taken out** (8d08cb0d). Two origins pack pieces differently, so the guess was that they read much twice when they meet in every small batch. The trial dealt runs of 4,096 found pieces in turn, and let an idle origin take the other's newest.
+With 3 GB on disks of 300 MB/s, whose floor is 1.9 s, it took 3.02 and 2.96 s against 2.87 and 3.09. A variant whose verdict waited for the stretches took 2.89 and 3.00.
+Both origins read the first stretches while they had nothing else, and such an image has only twelve. The run that could have told was the lost one of 16 GiB.
+
+**Hosts' readings were not built again.** [That trial](rereading.md#hosts-that-read-their-shares-built-and-taken-out) is still the only design that beats the disks, and it still weakens promise 6.
+A host can keep a checksum in place of a piece, so only a fresh challenge would stop a liar, and checking that without reading needs a secret tag for every stored piece. Even then, a cache may drop a piece before the origins have mended from it.
+
+## What is still wrong
+
+On a farm of 100 hosts, a release was bootable after 6.4 and 8.5 s, with the origins' disks 95% busy. One of three releases there still went the direct way, and a first image sent 17 GB for its 12.
+Where the origins are the limit the two ways tie, and a tie goes to the direct way. Whether that cost time was not measured.
+
 ## Pages wait for their pieces
 
 An index page could overtake its pieces, and hosts that were then refused each asked the origin (N3340). Recipes make that likelier, since a page goes whole while its pieces take a detour.

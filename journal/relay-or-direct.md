@@ -1,5 +1,7 @@
 # Relay or direct
 
+[A later change](reading-beside-sending.md#the-route) repaired the laps, and tries the direct way only on full links.
+
 ## The problem
 
 Since [skimming](skimming.md#sending-once), a new piece went to one origin, which passed it on. That halves what the publisher sends. But each origin must receive every piece either way, and the relay shares the origins' outgoing links
