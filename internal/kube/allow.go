@@ -12,18 +12,20 @@ type Grant struct{ Namespace, Prefix string }
 
 var grantForm = lazy.Regexp(`^(\*|[a-z0-9](?:[a-z0-9-]*[a-z0-9])?)=(\*|[A-Za-z0-9][A-Za-z0-9._+-]*)$`)
 
-// UnmarshalText parses NAMESPACE=PREFIX. Every name is written as *, so that a variable which is empty by mistake opens nothing.
-func (g *Grant) UnmarshalText(text []byte) error {
-	form := grantForm().FindStringSubmatch(strings.TrimSpace(string(text)))
-	if form == nil {
-		return fmt.Errorf("%.80q is not NAMESPACE=PREFIX, such as team-a=a-; either may be a lone *", text)
-	}
-	*g = Grant{form[1], strings.TrimSuffix(form[2], "*")}
-	return nil
-}
-
 // Grants are all that pods may use. If there are none, every pod may use every image.
 type Grants []Grant
+
+// UnmarshalText adds a list of NAMESPACE=PREFIX. It refuses an empty list or prefix, so that a variable which is empty by mistake opens nothing.
+func (grants *Grants) UnmarshalText(text []byte) error {
+	for grant := range strings.SplitSeq(strings.TrimSuffix(string(text), ","), ",") {
+		form := grantForm().FindStringSubmatch(strings.TrimSpace(grant))
+		if form == nil {
+			return fmt.Errorf("%.80q is not NAMESPACE=PREFIX, such as team-a=a-; either may be a lone *", grant)
+		}
+		*grants = append(*grants, Grant{form[1], strings.TrimSuffix(form[2], "*")})
+	}
+	return nil
+}
 
 // check refuses a name or a tag without saying whether it exists.
 func (grants Grants) check(namespace, image string) error {

@@ -24,5 +24,6 @@
 //   - A volume's record is durable before its disk is made, and goes only after that has gone. So no disk is forgotten.
 //   - Only the publish that made a record deletes the disk if it fails. Any later one may have found a disk that was written.
 //   - A pod's author chooses an image and the disk's limits. The VM's name comes from the target, and the namespace from the kubelet.
+//   - A volume has only a disk that the driver's own user has attached.
 //   - A pod can change no file or folder that the driver or the node has made.
 package kube

@@ -74,5 +74,9 @@ func Hold(ctx context.Context, c Config) error {
 
 func openShares(c Config) (*shares, error) {
 	s := &shares{node: nodeapi.Client{Data: c.Data}, records: records(c.folder("volumes")), folder: c.folder("shares"), log: c.Log, held: map[string]share{}}
-	return s, os.MkdirAll(string(s.records), 0o700)
+	if err := os.MkdirAll(string(s.records), 0o700); err != nil {
+		return nil, err
+	}
+	// The kubelet makes the folder open to all for the holder's pod, and whoever reaches a share may read it.
+	return s, os.Chmod(c.folder(""), 0o700)
 }

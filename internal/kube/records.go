@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"swarmboot/internal/node/nodeapi"
 	"swarmboot/internal/platform/statefile"
 	"swarmboot/internal/platform/vfs"
 )
@@ -35,6 +36,9 @@ func keyOf(target string) string {
 func vmName(p pod, target string) string {
 	return fmt.Sprintf("k8s.%.38s.%s", p.namespace+"."+p.name, keyOf(target))
 }
+
+// isOurs tells the driver's disks from those of the host's users, who can work out a volume's key and give any name to a VM.
+func isOurs(disk nodeapi.Disk) bool { return disk.User != nil && *disk.User == os.Geteuid() }
 
 // keyIn returns the key that ends a name from vmName.
 func keyIn(vm string) string { return vm[strings.LastIndex(vm, ".")+1:] }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
+	"strings"
 
 	"github.com/container-storage-interface/spec/lib/go/csi"
 	"google.golang.org/grpc/codes"
@@ -122,6 +123,8 @@ func withCode(err error) error {
 	switch {
 	case status.Code(err) != codes.Unknown:
 		return err
+	case errors.Is(err, nodeapi.UnknownCall) || errors.Is(err, nodeapi.BadRequest) && strings.Contains(err.Error(), `name "socket_folder"`): // as 0.6.0 refuses
+		return status.Error(codes.Unavailable, "this host's node is older than the driver, and cannot serve volumes: upgrade the node")
 	case retry.Worthwhile(err):
 		code = codes.Unavailable
 	case errors.Is(err, nodeapi.NoImage):

@@ -101,7 +101,7 @@ func (s *shares) catchUp(ctx context.Context) error {
 	}
 	disks, err := s.node.Disks(ctx)
 	for _, disk := range disks {
-		if key := keyIn(disk.VM); slices.Contains(keys, key) {
+		if key := keyIn(disk.VM); isOurs(disk) && slices.Contains(keys, key) {
 			if _, failure := s.hold(ctx, key, disk); !errors.Is(failure, nodeapi.NoDisk) {
 				err = errors.Join(err, failure)
 			}

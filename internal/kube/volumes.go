@@ -106,6 +106,9 @@ func (vs *volumes) create(ctx context.Context, p pod, v volume, a nodeapi.Attach
 }
 
 func (vs *volumes) mount(ctx context.Context, v volume, disk nodeapi.Disk) error {
+	if !isOurs(disk) {
+		return status.Errorf(codes.FailedPrecondition, "the VM %s belongs to another user of the host: detach it, or make a new pod", v.VM)
+	}
 	shared, err := vs.shares.hold(ctx, keyOf(v.Target), disk)
 	if err != nil {
 		return err

@@ -19,6 +19,7 @@ import (
 	registration "k8s.io/kubelet/pkg/apis/pluginregistration/v1"
 
 	"swarmboot/internal/disk/nbd"
+	"swarmboot/internal/lab/rigtest"
 	"swarmboot/test/must"
 )
 
@@ -132,7 +133,7 @@ func TestSharedFilesOutlastAnyTwoOfTheirThreeProcesses(t *testing.T) {
 		t.Helper()
 		fresh.expectFile("parts/memory", image, nth)
 		claim.expectFile("disk.img", image, nth)
-		patiently.Until(t, "the holder and the driver hold the files", func() bool { return holder.holdsFiles() && h.driver.holdsFiles() })
+		patiently.Until(t, "the holder and the driver hold the files", func() bool { return holder.heldShares() > 0 && h.driver.heldShares() > 0 })
 	}
 	read(0)
 
@@ -206,7 +207,7 @@ func TestManyPodsComeAndGoAtOnce(t *testing.T) {
 
 func TestARefusedVolumeSaysWhyAndLeavesNothing(t *testing.T) {
 	t.Parallel()
-	h := newHost(t, "--allow", "team-a=a-,*=base-,admins=*")
+	h := newHost(t, "--allow", "team-a=a-,*=base-", "--allow", "admins=*")
 	h.publishImage("b-1")
 	digest := h.digestOf("b-1")
 	const namespace = "csi.storage.k8s.io/pod.namespace="
@@ -325,6 +326,18 @@ func TestAPodNeverGetsTheFolderOfAllSockets(t *testing.T) {
 	h.run("attach", "a-1", "--fresh", "--vm", h.disks()[0].VM) // which serves the disk as an earlier release would
 	expectRefusal(t, v.tryPublish(t.Context()), codes.Internal, "without a folder")
 	v.unpublish()
+	h.expectNothingLeft()
+}
+
+func TestANodeOfAnEarlierReleaseIsNamedAsTheCause(t *testing.T) {
+	t.Parallel()
+	h := newHost(t)
+	must.Pass(t, h.Hosts.Stop(), h.Hosts.Wipe())
+	h.Hosts[0].Bin = rigtest.Release(t, "7247799c") // 0.6.0
+	h.startNode()
+	for _, v := range []volume{h.volume("image=a-1"), h.claim("a-1")} {
+		expectRefusal(t, v.tryPublish(t.Context()), codes.Unavailable, "node is older than the driver")
+	}
 	h.expectNothingLeft()
 }
 

@@ -115,12 +115,14 @@ func (p *program) end(signal syscall.Signal) {
 	_, _ = p.Process.Signal(signal), p.Wait() // it may have ended before
 }
 
-// holdsFiles reports whether it has the device of some shared files open.
-func (p *program) holdsFiles() bool {
-	return slices.ContainsFunc(must.Get(filepath.Glob(filepath.Join("/proc", strconv.Itoa(p.Process.Pid), "fd", "*"))), func(fd string) bool {
-		target, _ := os.Readlink(fd) // it may have been closed
-		return target == "/dev/fuse"
-	})
+// heldShares counts its descriptors of shared files, of which it has one for each volume.
+func (p *program) heldShares() (count int) {
+	for _, fd := range must.Get(filepath.Glob(filepath.Join("/proc", strconv.Itoa(p.Process.Pid), "fd", "*"))) {
+		if target, _ := os.Readlink(fd); target == "/dev/fuse" { // it may have been closed
+			count++
+		}
+	}
+	return count
 }
 
 func (h *host) startDriver(flags ...string) {

@@ -59,6 +59,11 @@ func TestAPodResumesASnapshotOnlyOnItsOwnUnwrittenDisk(t *testing.T) {
 	expect(v, "", "-drive {drive} -kernel {part:kernel}", 2, "has no part")
 	expect(v, "", "-drive file={file}", 2, "no {file}")
 	expect(h.claim("a-snapshot").publish(), "", "-drive {drive}", 2, "not a writable volume")
+	twin := h.volume("image=a-snapshot").publish()
+	twinDrive := "-drive if=virtio,format=raw,file=nbd+unix:///?socket=" + twin.path("sockets/disk.sock")
+	expect(v, "", twinDrive, 2, "not given the job's disk")
+	expect(v, "", twinDrive+" -drive {drive}", 2, "cannot resume")
+	expect(h.volume("image=a-snapshot", "size=1Gi").publish(), "", "-drive {drive}", 2, "cannot resume")
 	v.write(written)
 	expect(v, "", "-drive {drive}", 2, "has been written to")
 }

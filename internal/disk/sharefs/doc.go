@@ -13,5 +13,6 @@
 //   - The files' bytes never change, so no open drops a cached page.
 //   - No store can reach a cached page. A handle that may write gets the cache only if its program is known to map it privately;
 //     see [mapsPrivately]. Any other is uncached, so the kernel refuses to map it shared, and passes its writes here to be refused.
+//   - Every lock is granted, and none is seen. It would guard nothing, and one reader's lock would make every other QEMU refuse the file.
 //   - The server never waits for a client, and never touches the mount.
 package sharefs

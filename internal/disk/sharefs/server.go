@@ -25,6 +25,7 @@ const (
 	opOpenDir, opReadDir, opReleaseDir, opInterrupt, opBatchForget                      = 27, 28, 29, 36, 42
 	opSetAttr, opSymlink, opMknod, opMkdir, opUnlink, opRmdir, opRename, opLink         = 4, 6, 8, 9, 10, 11, 12, 13
 	opWrite, opCreate, opFallocate                                                      = 16, 35, 43
+	opGetLock, opSetLock, opAwaitLock                                                   = 31, 32, 33
 )
 
 const (
@@ -73,7 +74,7 @@ func NewServer(m Mount, shown Folder, source Source) (*Server, error) {
 	}
 	s.folder = &folder{fuse.NewDefaultRawFileSystem(), shown, s.argumentsOf}
 	s.protocol = fuse.NewProtocolServer(s.folder, &fuse.MountOptions{
-		MaxWrite: MaxRead, MaxBackground: maxBackground, ExplicitDataCacheControl: true, Logger: log.New(io.Discard, "", 0),
+		MaxWrite: MaxRead, MaxBackground: maxBackground, ExplicitDataCacheControl: true, EnableLocks: true, Logger: log.New(io.Discard, "", 0),
 		ExtraCapabilities: fuse.CAP_ASYNC_DIO, DisabledCapabilities: fuse.CAP_READDIRPLUS | fuse.CAP_PASSTHROUGH | fuse.CAP_ALLOW_IDMAP,
 	})
 	return s, nil
@@ -159,8 +160,10 @@ func (s *Server) serve(ctx context.Context, slot int) {
 		}
 	case opInit, opLookup, opGetAttr, opStatFS, opOpenDir, opReadDir:
 		s.delegate(r)
-	case opReleaseDir, opFsync:
+	case opReleaseDir, opFsync, opSetLock, opAwaitLock:
 		s.reply(r, 0)
+	case opGetLock:
+		s.reply(r, 0, bytesOf(&fuse.LkOut{Lk: fuse.FileLock{Typ: unix.F_UNLCK}}))
 	case opForget, opBatchForget, opInterrupt: // These get no reply. No signal fails a read, as none would on a disk.
 		s.release(r)
 	case opSetAttr, opSymlink, opMknod, opMkdir, opUnlink, opRmdir, opRename, opLink, opWrite, opCreate, opFallocate:
