@@ -1,6 +1,7 @@
 # Testing the volume driver
 
-The driver was installed from the manual in a real cluster of one host (Kubernetes 1.34), and then read for ways past its limits.
+The driver was installed in a real cluster of one host (Kubernetes 1.34), by the manual's steps as `with-kubelet` has them, and then tried
+and read for ways past its limits.
 `.ci/run kubelet` passed at its first run, in 2:49 on four cores.
 
 ## What broke
@@ -27,7 +28,7 @@ All of these are fixed, and each has a test in `test/kubernetes` that failed bef
 - **Snapshots.** A resume is refused on a second volume of the same snapshot, with that volume as a further drive, and with a `size`.
 - **A call that is cancelled while the node is paused** left no disk, record or folder in 200 tries. The guess was that the detach could
   overtake the attach.
-- **`socket_folder` and `_unwritten`,** by reading. The first is refused to everyone but an operator, and names no path. The second is
+- **`socket_folder`** is refused to everyone but an operator, as is a pod's disk, and it names no path. By reading, `_unwritten` is
   only another name on a socket that has admitted the client already. The node keeps shares apart by the caller's user, so a mount's
   public source gains nothing.
 - **The tests,** eight times on two cores each: four in a PID namespace with the umask 077 and SIGINT ignored, and four with the umask 000
@@ -38,4 +39,4 @@ All of these are fixed, and each has a test in `test/kubernetes` that failed bef
 - Each volume of a pod looks up its tag by itself, so two can get different images. The manual now says so.
 - Wiping the kubelet's folder orphans the disks. The driver could delete each `k8s.*` VM that has no record, but a kept disk that an operator
   has resumed looks the same. The manual says how to remove them.
-- Pods with user namespaces, SELinux, a real restart of the kernel and more than one host were not tried.
+- `skopeo`, pods with user namespaces, SELinux, a real restart of the kernel and more than one host were not tried.

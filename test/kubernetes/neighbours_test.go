@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc/codes"
 
-	"swarmboot/internal/lab/probe"
 	"swarmboot/internal/lab/rigtest"
 	"swarmboot/internal/node/nodeapi"
 	"swarmboot/test/must"
@@ -21,18 +20,38 @@ import (
 
 // This file has what a pod's neighbours can do to it: other pods, and the host's users.
 
-// attachAsMember gives a user who is not root a read-only disk. Its capability stands for the control group, and for the way to the test's folders.
-func (h *host) attachAsMember(image, vm string) {
+// askAsMember sends an attach as a user who is not root. Its capability stands for the control group, and for the way to the test's folders.
+func (h *host) askAsMember(request string) (reply string, _ error) {
 	h.t.Helper()
 	if _, err := exec.LookPath("curl"); err != nil {
 		rigtest.SkipOutsideCI(h.t, "this test needs curl")
 	}
-	cmd := exec.Command("curl", "-sS", "--fail-with-body", "--unix-socket", nodeapi.Socket(h.Hosts[0].Data), "http://node/v1/attach",
-		"--data", fmt.Sprintf(`{"vm":%q,"image":%q,"read_only":true}`, vm, image))
+	cmd := exec.Command("curl", "-sS", "--fail-with-body", "--unix-socket", nodeapi.Socket(h.Hosts[0].Data), "http://node/v1/attach", "--data", request)
 	cmd.Env, cmd.Dir = []string{}, "/"
 	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 4242, Gid: 4242}, AmbientCaps: []uintptr{unix.CAP_DAC_OVERRIDE}}
-	_, err := probe.Output(cmd)
-	must.Pass(h.t, err)
+	out, err := cmd.CombinedOutput()
+	return string(out), err
+}
+
+func (h *host) attachAsMember(image, vm string) {
+	h.t.Helper()
+	if reply, err := h.askAsMember(fmt.Sprintf(`{"vm":%q,"image":%q,"read_only":true}`, vm, image)); err != nil {
+		h.t.Fatalf("%v: %s", err, reply)
+	}
+}
+
+func TestAUserGetsNoFolderOfSocketsAndNoPodsDisk(t *testing.T) {
+	t.Parallel()
+	h := newHost(t)
+	v := h.volume("image=a-1").publish()
+	v.write(written)
+	pods := `{"image":"a-1","vm":"` + h.disks()[0].VM + `",`
+	for _, request := range []string{`{"image":"a-1","vm":"own","socket_folder":true}`, pods + `"resume":true}`, pods + `"fresh":true}`} {
+		if reply, err := h.askAsMember(request); err == nil || !strings.Contains(reply, `"forbidden"`) {
+			t.Errorf("%s gave %v: %s", request, err, reply)
+		}
+	}
+	v.expect(written, 0)
 }
 
 func TestAPodIsNeverGivenAnotherUsersDisk(t *testing.T) {
