@@ -401,4 +401,5 @@ current figures. [testing/](testing) has the other testers' reports, with the le
 | [testing/chance](testing/chance.md) | Two races in the set-ups of new tests, one of which shows that an index page can overtake its pieces. |
 | [testing/snapshots](testing/snapshots.md) | Nine faults of snapshots and shared files, all fixed, and what held under kills. |
 | [testing/buckets](testing/buckets.md) | A bad backup that was called checked, three ways to bury a good one, and why plain http needs a checksum. |
+| [testing/pods](testing/pods.md) | A host's user could give a pod another image, and one pod's lock stopped all others. Disks held through restarts of the host. |
 | [testing/teams](testing/teams.md) | An early publish that heard another team's hashes, a standalone resume that hung, six more faults, and what a prefix costs. |
