@@ -11,6 +11,7 @@ import (
 	"sync"
 	"testing"
 
+	"swarmboot/internal/lab/rigtest"
 	"swarmboot/test/must"
 )
 
@@ -90,6 +91,12 @@ var (
 		{"internal/node/clients/files.go", "func (p *Pass) checkFiles() error {", `func (p *Pass) checkFiles() error { if piece.Plant == "ignore-file" { return nil }`},
 		{"internal/node/clients/files.go", "import (", `import ("swarmboot/internal/image/piece"`},
 		{"internal/diskfile/processes.go", `"PATH=" +`, `"PLANT=" + os.Getenv("PLANT"), "PATH=" +`},
+		{"internal/disk/sharefs/server.go", "file.Offset+start,", `file.Offset+start+map[bool]int64{true: 64 << 10}[os.Getenv("PLANT") == "shift-part" && file.Name == "memory"],`},
+		{"internal/disk/sharefs/server.go", "s.free <- slot\n\t\t} else {", `s.free <- slot } else if r := (&request{s.table.requests[slot], slot}); os.Getenv("PLANT") == "zero-part" &&
+			r.read().Opcode == opRead { s.reply(r, 0, make([]byte, r.read().Size)) } else {`},
+		{"internal/image/store/mark.go", "c.markImage(ctx, digest, marked,", `c.markImage(context.WithValue(ctx, "removed", true), digest, marked,`},
+		{"internal/image/store/outline.go", "reader.open(s, &page)",
+			`reader.open(s, &page); if piece.Plant == "forget-parts" && ctx.Value("removed") == nil && len(below) > 1 && page.Ref.Name == digest { below = below[:1] }`},
 		// These are faults, and no bugs: a folder has its original's inodes, and a commit gives up just before it binds its name.
 		{"internal/node/identity.go", "syscall.Stat(folder,", "syscall.Stat(piece.PlantedOriginal(folder, n.path()),"},
 		{"internal/upload/transfer.go", "u.finishStreams(u.streams)", "piece.PlantedGiveUp(u.finishStreams(u.streams))"},
@@ -104,7 +111,7 @@ var (
 
 // membersPlants are the bugs and faults that origins and witnesses have. The rest are those of hosts or of commands.
 var membersPlants = []string{"forget-spared", "no-trash", "late-move", "reuse-name", "answer-asleep", "names-wait", "drop-change", "deny-change", "skip-reread", "leave-to-other", "delay",
-	"trust-copies", "trust-keys", "any-holder"}
+	"trust-copies", "trust-keys", "any-holder", "forget-parts"}
 
 // binaries are what most tests share. The folder lasts as long as the package's tests.
 var binaries struct {
@@ -115,7 +122,7 @@ var binaries struct {
 func TestMain(m *testing.M) {
 	binaries.dir = must.Get(os.MkdirTemp("", "history"))
 	defer os.RemoveAll(binaries.dir)
-	m.Run()
+	rigtest.Main{M: m}.Run()
 }
 
 func buildOnce(t *testing.T) (checked, planted string) {

@@ -62,6 +62,7 @@ type setup struct {
 	witnesses    int
 	rack         int // hosts in each; 0 is 4
 	bin, planted string
+	from         string // the program of a release, which each machine runs until its upgrade
 	plant        string // the planted bug, if any
 	falseData    bool   // the origins lie about the images' data, from start to end
 	trusting     bool   // an early publish binds its name before the origins have read the reused pieces, as that of 0.5.0 does
@@ -109,7 +110,8 @@ type machine struct {
 	*rig.Machine
 	farm      *farm
 	disk      powercut.Disk
-	steady    bool
+	steady    bool // it keeps no journal
+	upgraded  bool
 	cacheSize int64
 	wiped     time.Duration // when an origin's disk was emptied, until it serves
 	runs      []string      // of a member, that any log had before its latest start
@@ -139,8 +141,9 @@ func newFarm(t *testing.T, s setup) *farm {
 	r := rigtest.New(t, config)
 	f := &farm{setup: s, t: t, rig: r, desk: r.Hosts[s.hosts], spare: r.Hosts[s.hosts+1], born: time.Now(), logs: config.Logs,
 		names: map[uint64]piece.Name{}, bound: map[string]store.Record{}, usual: map[string]time.Duration{}}
+	f.record.Published = map[string]check.Files{}
 	add := func(m *rig.Machine, steady bool) *machine {
-		return &machine{Machine: m, farm: f, steady: steady && s.steady, advertised: make(chan struct{}, 1),
+		return &machine{Machine: m, farm: f, steady: steady && s.steady || s.from != "", advertised: make(chan struct{}, 1),
 			disk: powercut.Disk{Dir: m.Data, Seed: f.random("disk " + m.Name).Uint64()}}
 	}
 	for i, m := range r.Origins {
@@ -194,6 +197,8 @@ func (m *machine) launch(life check.Life) error {
 	f := m.farm
 	m.Bin, m.Env = f.bin, nil
 	switch {
+	case f.from != "" && !m.upgraded:
+		m.Bin = f.from
 	case life.Lying:
 		m.Bin, m.Env = f.planted, []string{"PLANT=lie", "WRITE_MARK=" + writeMark}
 	case f.falseData && !m.isHost():

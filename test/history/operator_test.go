@@ -26,6 +26,7 @@ type image struct {
 	name    string
 	content string // equal for equal bytes
 	source  synth.Source
+	parts   map[string][]byte
 	deep    bool // it is published with pages so small that its index has three levels or more
 	early   bool // it is published with --early, and so until that succeeds
 	built   bool // a builder writes it during its publish
@@ -73,7 +74,7 @@ func (f *farm) publishAs(c check.Command, image *image) (result, int) {
 		defer remove()
 		args = saved
 	}
-	args = append(args, "--name", c.Name, fmt.Sprint("--early=", image.early))
+	args = append(append(args, f.saveParts(image)...), "--name", c.Name, fmt.Sprint("--early=", image.early))
 	if c.Tag != "" {
 		args = append(args, "--tag", c.Tag)
 	}

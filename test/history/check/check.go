@@ -55,6 +55,9 @@ func Check(r *Record) Verdict {
 	for _, a := range r.Accounts {
 		c.account(a)
 	}
+	for _, got := range r.Copies {
+		c.copied(got)
+	}
 	c.peers()
 	c.revokedKeys()
 	c.usage()

@@ -23,6 +23,8 @@ type Record struct {
 	Jobs           []*Job
 	Builds         []*Build
 	Accounts       []*Account
+	Published      map[string]Files // of the images with parts, by name
+	Copies         []Copy
 	Pieces         []uint64 // the keys of the pieces of images whose publish or commit succeeded, in the order that they became known
 	Private        []uint64 // keys that guests' writes would have, if they were pieces
 	Abandoned      []uint64 // the keys of pieces with guests' writes that a failed commit made
