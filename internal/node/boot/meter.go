@@ -100,6 +100,7 @@ type tenantStats struct {
 	since                      time.Time
 	failedReads, failedWrites  int64
 	longestRead, unansweredFor time.Duration
+	slowFile                   string // see NoteSlowFile
 	drops                      drops
 }
 

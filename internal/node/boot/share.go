@@ -67,6 +67,13 @@ func (b *Boot) ReadShared(wait func(try func(ctx context.Context, p []byte, off 
 	return err
 }
 
+// NoteSlowFile names the shared file for which the guest has waited too long. A VM shows only one stall, and its own comes first.
+func (b *Boot) NoteSlowFile(description string) {
+	b.Meter.mu.Lock()
+	defer b.Meter.mu.Unlock()
+	b.Meter.tenant.slowFile = description
+}
+
 // NoteShared takes another guest's read of a share for this one's, since this one would now find the pages cached.
 // That ends with the boot, which other guests' jobs must not prolong.
 func (b *Boot) NoteShared(off, length int64) {

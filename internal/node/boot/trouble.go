@@ -132,6 +132,7 @@ func (b *Boot) Stall() (_ nodeapi.Trouble, stalled bool) {
 	m := b.Meter
 	m.mu.Lock()
 	read, unanswered, since := max(m.tenant.longestRead, m.waiting.age()), m.tenant.unansweredFor, m.tenant.since
+	file := m.tenant.slowFile
 	m.mu.Unlock()
 	var message string
 	switch write, paused := m.writes.longestStall(), b.pauses.Between(later(b.since, since), time.Now()); {
@@ -143,6 +144,9 @@ func (b *Boot) Stall() (_ nodeapi.Trouble, stalled bool) {
 		message = fmt.Sprintf("a read waited for %.1f s or more", read.Seconds())
 	case write > originapi.SlowRead:
 		message = fmt.Sprintf("a write, flush or new connection waited for the host's disk for %.1f s or more", write.Seconds())
+	}
+	if message != "" && file != "" {
+		message += "; " + file + " has been slow"
 	}
 	return nodeapi.Trouble{Kind: nodeapi.Stall, Message: message}, message != ""
 }

@@ -133,7 +133,11 @@ func (sh *share) Lend(thread int, off, length int64, use func(parts [][]byte)) b
 
 // ReadAt implements sharefs.Source.
 func (sh *share) ReadAt(ctx context.Context, thread int, p []byte, off int64) error {
+	reader, recorder := sh.bootsOf(thread)
 	defer time.AfterFunc(originapi.SlowRead, func() {
+		if reader != nil {
+			reader.NoteSlowFile(sh.describe(off))
+		}
 		sh.tell(nodeapi.Stall, "a read of %s has waited for over 2 s", sh.describe(off))
 	}).Stop()
 	wait := func(try func(context.Context, []byte, int64) error) error {
@@ -148,7 +152,6 @@ func (sh *share) ReadAt(ctx context.Context, thread int, p []byte, off int64) er
 			}
 		}
 	}
-	reader, recorder := sh.bootsOf(thread)
 	if reader == nil {
 		return wait(sh.image.ReadAt)
 	}
