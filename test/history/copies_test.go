@@ -162,7 +162,7 @@ func (s *sharer) readAll() {
 	s.scan(s.host.farm.t.Context(), s.disk.Sectors, 1, 512)
 }
 
-// awaitStall waits until the node has taken a read of the files, and has found no piece for it.
+// awaitStall waits until the node has taken a read of the files, and has found no piece for it. The job's trouble must name the part (N3640).
 func (s *sharer) awaitStall() {
 	t := s.host.farm.t
 	closely().Until(t, "a read of the shared files waits", func() bool {

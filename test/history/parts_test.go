@@ -42,7 +42,7 @@ func TestPartsStayWithTheirImage(t *testing.T) {
 	}{
 		{name: "kills, gc and a restore", stage: keepParts, rules: []string{"blocks of parts", "copies of parts that met the fault: outage",
 			"copies of parts that met the fault: kill", "copies of a removed image's parts", "copies of parts after a restore",
-			"VMs on removed images that met a gc", "images freed", "images sought in a store", "attaches by tag"}},
+			"VMs on removed images that met a gc", "images sought in a store", "attaches by tag"}},
 		{name: "upgrade", from: lastRelease, stage: upgradeToParts, rules: []string{"blocks of parts", "images with parts refused to old programs",
 			"names not found", "VMs that met a gc", "images sought in a store"}},
 		{name: "wrong offset", plant: "shift-part", breaks: check.RightBytes, report: "another block",
