@@ -32,3 +32,26 @@ The former got today's lines for `PlantedPause`, and `backup` went without `--ke
 
 - The slow publisher first had 2 Mb/s. It lost its connection within seconds and exited 75, so the scene had no slow publisher for long.
 - A scene took "the log has two images" for "the early name is bound". With more images in the farm it killed the publisher too soon, and blamed `gc`.
+
+## Images with parts
+
+The same choice was made again: two staged scenes, and no new randomness. A part needs no model of writes, so the record has only a hash for each
+64 KiB that a reader got, and the rule compares it with what was published under the reader's digest. The reads wait without limit by design, so they
+have no deadline, and no busy machine can make them late.
+
+A read proves nothing about the origins if a host or the kernel has its pages. So the hosts' caches are emptied before each step's read, and the
+job that lives through the steps reads a new stretch of its memory each time.
+
+| Planted bug | Report |
+|---|---|
+| The memory is served 64 KiB too far on | Promise 1: "got another block of rc0 memory as block 7" |
+| A restarted node answers the reads that it inherits with zeros | Promise 1: "got zeros as block 32" |
+| The store sees only the disk of a live image | Promise 6: "origin0 lacked rc1", once `gc` had freed rc0 |
+
+The last is planted in the store's reading of an index, and not in `gc`'s marking alone, because the guard reads the indexes again before each deletion.
+
+The scenes found no wrong byte and no loss. They found [N3640](bugs/N3640-stall-hides-the-part.md), a message that lacked the part's name. The first guess
+for that was the kernel's reading ahead. The scene with the planted zeros hid it, since its short `--read-patience` gave a second trouble that had the name.
+
+They then passed 19 runs of 19, three at a time on four cores of a machine with a load of 40 to 60. Three of those had two cores and a PID namespace.
+The longer scene took 16 to 24 s.
