@@ -17,6 +17,9 @@ All of these are fixed, and each has a test in `test/kubernetes` that failed bef
 | N3624 | The kubelet makes `plugins/swarmboot` with the mode 0755 for the holder's pod. Only the 0750 of the kubelet's own `plugins` then kept the host's users from the pods' images | The driver and the holder set 0700 |
 | N3625 | A node of 0.6.0 gave `unknown object member name "socket_folder"` for a fresh disk, and advice about "this command" for a claim | The event says that the node is older than the driver |
 
+One test could fail by chance, though it was not seen to. The test of the sweep killed the node once the forgotten disk had left the list.
+If the node had not answered the detach by then, the record stayed until the next sweep, and the test found it. It now waits for the record.
+
 ## What held
 
 - **A restart of the host,** simulated twice by killing the kubelet, containerd and every container, and taking away their mounts and

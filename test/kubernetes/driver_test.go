@@ -266,11 +266,10 @@ func TestAPodWaitsForItsImage(t *testing.T) {
 	var calls errgroup.Group
 	calls.Go(func() error { return v.tryPublish(t.Context()) })
 	go abandoned.tryPublish(ctx) //nolint:errcheck // it is cancelled
-	records := func() int { return len(must.Get(filepath.Glob(h.kubelet + "/plugins/swarmboot/volumes/*.json"))) }
-	patiently.Until(t, "both calls have begun", func() bool { return records() == 2 })
+	patiently.Until(t, "both calls have begun", func() bool { return h.records() == 2 })
 	expectRefusal(t, v.tryUnpublish(), codes.Aborted, "in progress")
 	cancel()
-	patiently.Until(t, "the cancelled volume has gone", func() bool { return records() == 1 })
+	patiently.Until(t, "the cancelled volume has gone", func() bool { return h.records() == 1 })
 	image := h.publishImage("a-2")
 	must.Pass(t, calls.Wait())
 	v.expect(image, 0)
@@ -285,7 +284,7 @@ func TestTheDriverEndsOnlyTheVolumesThatTheKubeletHasForgotten(t *testing.T) {
 	h.unmountAll(h.kubelet)
 	must.Pass(t, os.RemoveAll(filepath.Join(forgotten.TargetPath, "../../..")), os.RemoveAll(filepath.Dir(waiting.TargetPath))) // as after a call that failed
 	h.startDriver()
-	patiently.Until(t, "one disk is left", func() bool { return len(h.disks()) == 1 })
+	patiently.Until(t, "the sweep has ended one volume", func() bool { return h.records() == 1 && len(h.disks()) == 1 })
 	must.Pass(t, os.Mkdir(filepath.Dir(waiting.TargetPath), 0o750))
 	waiting.publish().expect(written, 0)
 

@@ -90,6 +90,11 @@ func (h *host) disks() (disks []nodeapi.Disk) {
 	return disks
 }
 
+// records counts the driver's volumes. A record goes last, after the node has answered the detach.
+func (h *host) records() int {
+	return len(must.Get(filepath.Glob(h.kubelet + "/plugins/swarmboot/volumes/*.json")))
+}
+
 func (h *host) killNode() { must.Pass(h.t, h.Hosts.Kill()) }
 
 func (h *host) startNode() { must.Pass(h.t, h.Hosts.Start(), h.Hosts.Await(h.t.Context(), 1)) }
