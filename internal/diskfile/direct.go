@@ -24,6 +24,8 @@ type directWrites struct {
 
 func (s span) end() uint64 { return s.off + s.length }
 
+func (s span) overlaps(other span) bool { return s.off < other.end() && other.off < s.end() }
+
 // wholeSectors may end before it begins.
 func (s span) wholeSectors() (first, end uint64) {
 	return (s.off + sector - 1) / sector, s.end() / sector

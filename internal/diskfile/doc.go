@@ -42,6 +42,7 @@
 //     tell at any later time that a file has failed its guest, and a commit then refuses the disk.
 //   - A writable file's [pin] keeps an unmount from overtaking its last close. So a file that ends with a handle open was forced from its guest.
 //   - The write-back of a mapped page undoes no direct write and no zeroing; see [directWrites].
+//     Nor does it overtake a buffered write; see [bufferedWrites].
 //   - One process at a time writes through a file.
 //   - A killed program's requests fail at once, and no request overtakes its last write.
 package diskfile

@@ -21,6 +21,7 @@ type file struct {
 	attributes *attributes
 	pin        *pin
 	direct     directWrites
+	buffered   bufferedWrites
 	refills    refills
 	point      *os.File
 	refused    func(cause error) // hears of a refused write before its caller does
@@ -184,7 +185,9 @@ func (f *file) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, 
 	if isDurable(in) {
 		write = (*nbd.Client).WriteDurablyAt
 	}
-	if f.mayMissCache(in) && !f.direct.begin(in.Unique, span{in.Offset, uint64(len(p))}) {
+	if writesBack(in) {
+		f.buffered.await(span{in.Offset, uint64(len(p))})
+	} else if f.mayMissCache(in) && !f.direct.begin(in.Unique, span{in.Offset, uint64(len(p))}) {
 		f.direct.awaitWriteBacks()
 	}
 	return uint32(len(p)), f.node.do(in.Unique, func(c *nbd.Client) error {

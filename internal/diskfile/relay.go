@@ -195,6 +195,7 @@ func (r *relay) pass(request []byte) bool {
 		r.root.refills.noteDirectWrite(changedBy(header))
 	case header.Opcode == opWrite && !writesBack(write):
 		r.noteFill(changedBy(header))
+		r.root.buffered.begin(header.Unique, changedBy(header))
 	}
 	_, held := r.node.waiting.state(header.Unique)
 	switch {
@@ -270,6 +271,7 @@ func (r *relay) finishChange(in *fuse.InHeader, status fuse.Status, reply func()
 	pagesGo := direct && !stray && r.pages.exist.Load()
 	missed := in.Opcode == opWrite && !direct && !writesBack(write) && r.root.refills.endWrite(changed)
 	r.root.direct.end(in.Unique, pagesGo || missed && !stray)
+	r.root.buffered.end(in.Unique)
 	switch {
 	case stray: // releaseKilled answers it, and has dropped its pages already
 	case pagesGo:

@@ -39,7 +39,7 @@ func (w *waiting) reads(s span) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, request := range w.requests {
-		if request.reads.off < s.end() && s.off < request.reads.end() {
+		if request.reads.overlaps(s) {
 			return true
 		}
 	}

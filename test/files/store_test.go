@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sync/errgroup"
@@ -95,6 +96,50 @@ func TestAStoreAndAZeroingOfOnePageBothStay(t *testing.T) {
 			must.Pass(t, storing.Wait())
 			if lost > 0 {
 				t.Errorf("%d of %d zeroings were undone", lost, turns)
+			}
+		})
+	}
+}
+
+// N3720, N3721: a mapping stored to bytes whose buffered write was under way. The cache kept the store, and the disk the write.
+// The write-back left those bytes out if their page had had a direct write, and could else overtake the write.
+func TestTheCacheAndTheDiskAgreeOnAStoreDuringAWrite(t *testing.T) {
+	const turns, written, stored = 20, 1, 2
+	const pause = 30 * time.Millisecond // of the node, which keeps the write under way
+	for name, write := range map[string]struct {
+		size        int
+		afterDirect bool
+	}{"small": {page, false}, "large": {mib, false}, "after a direct write": {page, true}} {
+		t.Run(name, func(t *testing.T) {
+			h, size := newHost(t), write.size
+			h.attach("--file disk")
+			pages, _ := h.mapping(unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+			cached, direct := h.open(os.O_RDWR), h.open(os.O_RDWR|unix.O_DIRECT)
+			defer cached.Close()
+			defer direct.Close()
+			if write.afterDirect {
+				must.Get(direct.WriteAt(filled(0, size), 0))
+			}
+			data, inCache, onDisk, differed := filled(written, size), filled(0, page), filled(0, page), 0
+			for turn := range turns {
+				must.Get(cached.WriteAt(data, 0))
+				resume := h.pauseNode()
+				time.AfterFunc(pause, resume)
+				var writing errgroup.Group
+				writing.Go(func() error { _, err := cached.WriteAt(data, 0); return err })
+				time.Sleep(pause * time.Duration(turn) / turns) // the store falls at various points of the write
+				must.Do(copyByKernel(pages[size-1:], []byte{stored}))
+				must.Do(unix.SyncFileRange(int(cached.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE))
+				must.Pass(t, writing.Wait(), cached.Sync())
+				resume() // which returns only once the timer's call has
+				must.Get(cached.ReadAt(inCache, int64(size-page)))
+				must.Get(direct.ReadAt(onDisk, int64(size-page)))
+				if inCache[page-1] != onDisk[page-1] {
+					differed++
+				}
+			}
+			if differed > 0 {
+				t.Errorf("the cache and the disk differed after %d of %d writes", differed, turns)
 			}
 		})
 	}
