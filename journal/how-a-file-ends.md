@@ -79,3 +79,17 @@ The pages meant are those that the dropper is at, which [may be an earlier drop'
 The script failed in 5 runs of 5 before, after 9 to 39 s, or about once in 60,000 steps. Afterwards it made 1.4 million steps without a failure, which also confirms the guessed cause.
 It makes 390 steps a second in each process, where it made 850, mostly through those waits. The random mix of `test/files` took 10.0 s against 9.5.
 A program that uses only one kind of write is not affected.
+
+## N3720 and N3721: a store during a buffered write
+
+Once the server has read a buffered write from the kernel, a mapping can store to the same bytes. The cache then has the store, and its write-back makes the page clean. Either change may win, but the disk
+kept the write while the cache kept the store. `TestTheCacheAndTheDiskAgreeOnAStoreDuringAWrite` pauses the node to keep the write under way. It showed two causes, in three runs of 20 writes each:
+
+| The page | Cause | Before | After |
+|---|---|---|---|
+| Has had a direct write (N3720) | The write-back left out the bytes of the write, by the rule for N3262 | 57 of 60 | 0 |
+| Has had none (N3721) | The write-back overtook the write on its way to the node | 2 of 120 | 0 |
+
+The first idea was to count such a write as missed, and drop its pages. That was not built, since it does nothing for the second cause, which nobody had suspected.
+Instead a write-back waits until the node has answered the buffered writes that arrived before it for its bytes. It then writes the store, unless the write was missed, in which case the page goes anyway.
+A write that arrives later needs no wait, since the kernel takes its bytes from the live page. The wait cannot deadlock: it holds no lock, and the write needs only the node and the write-backs that have passed this point.

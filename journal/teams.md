@@ -41,3 +41,12 @@ An origin that has an upload's pieces, but has not yet heard of its name, does n
 The same goes for the pieces of a publish that never got its name, whose digest is not printed.
 
 A team that has a common base can publish exactly the bytes of one of its leaves. That page is then a root, and another team's commit that keeps the leaf is refused, since the command never had the page.
+This is N3722, which `keys/team-commits-beside-anothers-slice` shows. It stays open, since no simple rule was safe:
+
+| Option | Why it was not built |
+|---|---|
+| Guard no page that is also a leaf of an older image | A team's own slice of its own image could then be read by its digest |
+| Let the command show the base's root, and admit every page below that | The root's bytes can be guessed by one who knows the guarded digest and the other rows, such as those of a public kernel in a part |
+| Refuse the slice | It can be published before the base, and an honest image can be a leaf of another's |
+| Show every kept leaf | Each commit would read its base's whole index, where it now reads the leaves that changed |
+| Have the origin name the refused leaves, and the node open those for the command | It is safe, and would be the fix. It needs a new reply from origins, a new request to nodes, and a second pass of the commit |

@@ -62,4 +62,17 @@ Both faults were found by reading, and neither was made to happen on a mounted f
   The written page then stayed cached and marked as stale, so a later store to those bytes was left out of its write-back. The rule now goes by the pages that the dropper is at.
 - N3567: direct reads counted as reads that the dropper may wait for, although they lock no page. An unbroken stream of them could keep a writer from its answer.
 
-One doubt remains. If a store and a buffered write change the same bytes at the same moment, in a page that has had a direct write, the cache may keep the store while the disk has the write.
+One doubt remained: if a store and a buffered write change the same bytes at the same moment, the cache may keep the store while the disk has the write.
+It was right, and [is fixed](../how-a-file-ends.md#n3720-and-n3721-a-store-during-a-buffered-write).
+
+## A second reading of N3560 to N3564
+
+A model read the five fixes, and found no fault. It made no new experiment for them.
+
+- N3560: a team's lender starts with an empty list before the origin can see it. The list has only 64 bits of each hash, but a team would have to know those already.
+- N3561: the roots are asked for in one call, and only the few pages of the join follow.
+- N3562: `hasPage` follows only rows of pages, each of which `CheckImage` has judged. It never follows a leaf's data.
+- N3563: `os.NewFile` adds no descriptor that blocks to the epoll set.
+- N3564: a disk of several leaves has a root above them, which a commit always builds anew. So only a disk of one leaf needed the rule.
+
+The slice of N3562 can still have another team's commit refused. That is [N3722](../teams.md#what-remains), which is open.
