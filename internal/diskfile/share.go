@@ -115,11 +115,12 @@ func (h *holder) enter(ctx context.Context, forOthers bool) error {
 			if h.mount != nil {
 				err = cmp.Or(h.place.hold(), err)
 			}
-			if !errors.Is(err, errUnknown) {
+			switch {
+			case !errors.Is(err, errUnknown):
 				unknownSince = time.Time{}
-			} else if unknownSince.IsZero() {
+			case unknownSince.IsZero():
 				unknownSince = time.Now()
-			} else if time.Since(unknownSince) > holdersWithin {
+			case time.Since(unknownSince) > holdersWithin:
 				return errAsleep
 			}
 			return err
