@@ -1,8 +1,9 @@
 // Command resumes measures starts from a snapshot. Run it as root, at the top of the checkout.
 //
 //	resumes real SWARMBOOT           times a real guest's resumes, and counts a next release's new bytes
+//	resumes clones SWARMBOOT COUNT   weighs the memory of so many real clones on one host
 //	resumes record SWARMBOOT FOLDER  records that guest's boot and resume, with perf
-//	resumes storm SWARMBOOT FOLDER HOSTS GUESTS THINK_SCALE   replays both on empty hosts, all at once
+//	resumes storm SWARMBOOT FOLDER HOSTS GUESTS THINK_SCALE [boot|resume]   replays those on empty hosts, all at once
 //
 // The guest is that of test/linuxguest/build-disk and examples/snapshot, under emulation. testdata/resumes has a recording.
 // Hosts have 1 Gb/s, and each of two origins 5 Gb/s.
@@ -13,6 +14,7 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"swarmboot/internal/lab/probe"
@@ -29,7 +31,11 @@ func main() {
 	case len(a) == 3 && a[0] == "record":
 		record(a[1], a[2])
 	case len(a) == 6 && a[0] == "storm":
-		storms(a[1], a[2], a[3], a[4], a[5])
+		storms(a[1], a[2], a[3], a[4], a[5], "boot", "resume")
+	case len(a) == 7 && a[0] == "storm":
+		storms(a[1], a[2], a[3], a[4], a[5], a[6])
+	case len(a) == 3 && a[0] == "clones":
+		weighClones(a[1], must.Get(strconv.Atoi(a[2])))
 	case len(a) == 4 && a[0] == "replay":
 		replay(a[1], a[2], a[3])
 	default:
