@@ -136,9 +136,10 @@ func clearDead(folder string) {
 		if err != nil {
 			return
 		}
-		source := p.source()
-		if !p.isHeld() && p.isDead(source) {
-			p.clearIfStill(source)
+		if !p.isHeld() { // Reading the table of mounts for each live share would cost every job the square of their number.
+			if source := p.source(); p.isDead(source) {
+				p.clearIfStill(source)
+			}
 		}
 		p.close()
 	}
