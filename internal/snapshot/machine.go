@@ -59,6 +59,8 @@ type machine struct {
 	Kernel   string            `json:"kernel,omitempty"`
 	Initrd   string            `json:"initrd,omitempty"`
 	Append   string            `json:"append,omitempty"`
+	// FirmwareFiles has the content of each -fw_cfg, by its name.
+	FirmwareFiles map[string]string `json:"fw_cfg,omitempty"`
 }
 
 // differsFrom returns the first way in which a command's machine is not the saved one, or nil.
@@ -80,10 +82,11 @@ func (m machine) differsFrom(saved machine) error {
 			return fmt.Errorf("its %s is %#v, and this command's is %#v", d.what, d.there, d.here)
 		}
 	}
-	for _, word := range slices.Sorted(slices.Values(slices.AppendSeq(slices.Collect(maps.Keys(m.Features)), maps.Keys(saved.Features)))) {
-		if here, there := m.Features[word], saved.Features[word]; here != there {
-			return fmt.Errorf("its processor has other features than this command's has on this host: CPUID %s was %#x, and is %#x", word, there, here)
-		}
+	if word, found := firstDifference(m.Features, saved.Features); found {
+		return fmt.Errorf("its processor has other features than this command's has on this host: CPUID %s was %#x, and is %#x", word, saved.Features[word], m.Features[word])
+	}
+	if name, found := firstDifference(m.FirmwareFiles, saved.FirmwareFiles); found {
+		return fmt.Errorf("its -fw_cfg %s is %q, and this command's is %q", name, saved.FirmwareFiles[name], m.FirmwareFiles[name])
 	}
 	var differences []string
 	if lacking := without(saved.Devices, m.Devices); len(lacking) > 0 {
@@ -96,6 +99,16 @@ func (m machine) differsFrom(saved machine) error {
 		return fmt.Errorf("the devices differ: %s", strings.Join(differences, "; "))
 	}
 	return nil
+}
+
+// firstDifference returns the least key whose values differ.
+func firstDifference[V comparable](a, b map[string]V) (key string, found bool) {
+	for _, key := range slices.Sorted(slices.Values(slices.AppendSeq(slices.Collect(maps.Keys(a)), maps.Keys(b)))) {
+		if a[key] != b[key] {
+			return key, true
+		}
+	}
+	return "", false
 }
 
 // without takes one item out of all for each of some.
@@ -163,9 +176,20 @@ func (s *survey) machine() (machine, error) {
 		Memory: memories[0].Size, Processors: len(processors), Features: s.features(first), Devices: s.devices(),
 		Processor: s.property(first, "vendor") + " " + strings.TrimSuffix(s.property(first, "type"), "-x86_64-cpu"),
 		Kernel:    s.content(s.property("/machine", "kernel")), Initrd: s.content(s.property("/machine", "initrd")), Append: s.property("/machine", "append"),
+		FirmwareFiles: s.firmwareFiles(),
 	}
 	s.ask("qom-get", object{"path": "/machine/unattached/ram-below-4g[0]", "property": "size"}, &m.LowMemory)
 	return m, s.err
+}
+
+// firmwareFiles goes by the command, since QMP does not show them. The stream has none of their bytes, and a guest keeps their sizes and places.
+func (s *survey) firmwareFiles() map[string]string {
+	files := map[string]string{}
+	for _, o := range s.options.named("fw_cfg") {
+		fields := o.fields()
+		files[fields["name"]] = cmp.Or(s.content(fields["file"]), hashText(xxh3.HashString(fields["string"]+fields["gen_id"])))
+	}
+	return files
 }
 
 func (s *survey) features(processor string) map[string]uint32 {
@@ -190,7 +214,7 @@ var (
 	// between releases of QEMU that can load each other's streams.
 	chosenDevice = lazy.Regexp(`^(isa-serial|virtio-|e1000|rtl8139|vmxnet|ne2k|pcnet|i825[56]|VGA|cirrus|qxl|vmware-svga)`)
 	// telling are the properties by which a guest tells like devices apart. It keeps the values that it has read.
-	telling = []string{"addr", "channel", "scsi-id", "lun", "unit", "port", "nr", "index", "mac", "serial", "logical_block_size"}
+	telling = []string{"addr", "channel", "scsi-id", "lun", "unit", "port", "nr", "index", "mac", "serial", "logical_block_size", "mount_tag"}
 )
 
 // devices describes each device that the command has chosen, with what its drive holds.
@@ -245,9 +269,22 @@ type drive struct {
 		Format   string `json:"drv"`
 		Backings int    `json:"backing_file_depth"`
 		Image    struct {
-			Size int64 `json:"virtual-size"`
+			Size     int64 `json:"virtual-size"`
+			Specific struct {
+				Data struct {
+					DataFile *string `json:"data-file"`
+					// IsRaw is there whenever a qcow2 has a data file, even one that only the command names.
+					IsRaw *bool `json:"data-file-raw"`
+				}
+			} `json:"format-specific"`
 		}
 	}
+}
+
+// isOneFile reports whether the drive's own file decides all that the guest reads, given that it has no backing file.
+func (d drive) isOneFile() bool {
+	qcow2 := d.Inserted.Image.Specific.Data
+	return slices.Contains(plainFormats, d.Inserted.Format) || d.Inserted.Format == "qcow2" && qcow2.DataFile == nil && qcow2.IsRaw == nil
 }
 
 // devicePath is that of the device which the user knows.
@@ -317,6 +354,8 @@ func (s *survey) drives() map[string]string {
 			content = s.disks[disk].Content
 		case !in.ReadOnly:
 			s.refuse("the guest may write to %s, which is no part of a snapshot: give that drive readonly=on, or leave it out", in.File)
+		case !d.isOneFile():
+			s.refuse("the drive %s is a %s that may keep its data in other files, which cannot be compared: make it one raw or qcow2 file with qemu-img convert", in.File, in.Format)
 		default:
 			content = s.content(in.File)
 		}
@@ -355,5 +394,7 @@ func hashFile(name string) (string, error) {
 	defer file.Close()
 	hash := xxh3.New()
 	_, err = io.CopyBuffer(hash, struct{ io.Reader }{file}, make([]byte, 256<<10))
-	return fmt.Sprintf("xxh3:%016x", hash.Sum64()), err
+	return hashText(hash.Sum64()), err
 }
+
+func hashText(sum uint64) string { return fmt.Sprintf("xxh3:%016x", sum) }

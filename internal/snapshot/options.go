@@ -49,7 +49,7 @@ func parseOptions(arguments []string) (all options) {
 }
 
 // firstKeys names the key that the first item of an option's list may leave out.
-var firstKeys = map[string]string{"m": "size", "machine": "type", "M": "type", "object": "qom-type", "device": "driver", "chardev": "backend", "netdev": "type", "numa": "type"}
+var firstKeys = map[string]string{"m": "size", "machine": "type", "M": "type", "object": "qom-type", "device": "driver", "chardev": "backend", "netdev": "type", "numa": "type", "fw_cfg": "name"}
 
 // fields reads the value as a list of KEY=VALUE, or as JSON.
 func (o option) fields() map[string]string {
@@ -128,6 +128,8 @@ func (all options) check(program string) error {
 		switch name := o.name(); {
 		case name == "loadvm" || name == "preconfig" || name == "incoming":
 			return fmt.Errorf("%s also decides how the guest starts: leave it out", o[0])
+		case name == "readconfig":
+			return errors.New("-readconfig may have options that cannot be compared, such as -fw_cfg: put its settings in the command")
 		case name == "snapshot":
 			return errors.New("-snapshot keeps the guest's writes from its disk, which is a private copy already: leave it out")
 		case name == "device" && strings.HasPrefix(o.fields()["driver"], "vhost-user"), name == "netdev" && o.fields()["type"] == "vhost-user":

@@ -231,6 +231,56 @@ func TestACommandThatDoesNotFitASnapshotIsRefusedBeforeAGuestRuns(t *testing.T) 
 	})
 }
 
+// N3730 to N3732: a drive's data file, a -fw_cfg and a 9p share's tag could differ from what the guest had read.
+func TestAGuestResumesOnlyBesideTheFilesThatItHasRead(t *testing.T) {
+	t.Parallel()
+	withEachQEMU(t, func(t *testing.T, release qemuRelease) {
+		f := newSnapshotFarm(t, release)
+		drive := func(options string) string { return " -drive if=virtio,readonly=on," + options }
+		create := func(name, format, options string) {
+			tool(t, "qemu-img", "create", "-f", format, "-o", options, f.path(name), "4M")
+		}
+		create("whole", "qcow2", "compat=1.1")
+		create("split", "qcow2", "data_file_raw=on,data_file="+f.path("data"))
+		create("nameless", "qcow2", "data_file="+f.path("data"))
+		tool(t, "qemu-img", "amend", "-o", "data_file=", f.path("nameless"))
+		create("flat.vmdk", "vmdk", "subformat=monolithicFlat")
+		create("overlay", "qcow2", "backing_fmt=raw,backing_file=data")
+		for options, cause := range map[string]string{
+			drive("file=split"):                                            "in other files",
+			drive("file=nameless,data-file.filename=data"):                 "in other files",
+			drive("file=flat.vmdk"):                                        "in other files",
+			drive("file=overlay"):                                          "backing file",
+			drive("driver=raw,file.driver=qcow2,file.file.filename=split"): "cannot be compared",
+			" -readconfig /dev/null":                                       "-readconfig",
+		} {
+			f.ends("snapshot base --name snap --ready true -- "+bareQEMU+toSave+options, 2, cause)
+		}
+
+		f.write("orders", []byte("one"))
+		const orders = " -fw_cfg name=opt/orders,file=orders"
+		fitting := drive("file=whole") + orders
+		f.ends("snapshot base --name snap"+onceBooted+"-- "+bareQEMU+toSave+fitting, 0)
+		job := "snap -- " + bareQEMU + toRun + drive("file=whole")
+		f.resumes(job + orders)
+		f.resumes(job + " -fw_cfg opt/orders,string=one")
+		f.refuses(job, "-fw_cfg opt/orders")
+		f.refuses(job+" -fw_cfg opt/orders,string=two", "-fw_cfg opt/orders")
+		f.refuses(job+orders+" -fw_cfg opt/more,string=one", "-fw_cfg opt/more")
+		f.write("orders", []byte("two"))
+		f.refuses(job+orders, "-fw_cfg opt/orders")
+		tool(t, "qemu-io", "-c", "write 0 4k", f.path("whole"))
+		f.refuses(job+" -fw_cfg opt/orders,string=one", "the devices differ")
+
+		if release == installedQEMU { // another may be built without 9p
+			const share = " -virtfs local,path=.,security_model=none,readonly=on,mount_tag="
+			f.save("--name shared", share+"one")
+			f.resumes("shared -- " + bareQEMU + share + "one" + toRun)
+			f.refuses("shared -- "+bareQEMU+share+"two"+toRun, "mount_tag=two")
+		}
+	})
+}
+
 func TestMemoryNeverStartsOnAnotherDisk(t *testing.T) {
 	t.Parallel()
 	f := newSnapshotFarm(t, installedQEMU)
