@@ -54,6 +54,18 @@ It never writes, but FUSE is not told of a mapping, and one shared mapping with 
 
 That guards against mistakes, and not against the mount's own user. A folder for every user refuses all such opens.
 
+A cached handle also let `write` through. The kernel copies the bytes into the page, and only then asks the server, so the write failed and
+every guest had its bytes anyway (N3734). QEMU did that when its memory's part was also a writable drive, through a link or its monitor.
+
+| Answer | Result |
+|---|---|
+| Follow the command line's links | The node may not see those paths, must never touch the mount, and would miss the monitor |
+| Drop the page when the write arrives | Guests would read the wrong bytes until then |
+| Set the set-user-ID bit, which a write must first clear | The kernel skips that for root |
+| **Claim a `security.capability`, which a write must first remove** | Chosen. The removal is refused, so the write fails before the copy |
+
+Only the last was built. Its cost is that the kernel now passes each `getxattr` on, so `ls -l` waits while the node is down.
+
 ## Profiles
 
 The node sees no read of a cached page. A later guest's profile would have its disk's reads and almost none of its memory's, and such profiles

@@ -116,6 +116,9 @@ type order struct{ From, To int }
 
 const mapperVariable = "SWARMBOOT_TEST_MAPS"
 
+// andWrites ends the options of a mapper that poses as QEMU, and first tries to write to its file.
+const andWrites = ",id=writer"
+
 // init is the whole life of a mapper, whose first answer is the file's path. A SIGBUS ends it.
 func init() {
 	local := os.Getenv(mapperVariable)
@@ -129,7 +132,13 @@ func init() {
 		access = unix.O_RDWR
 	}
 	want := must.Get(unix.Mmap(must.Get(unix.Open(local, unix.O_RDONLY, 0)), 0, int(must.Get(os.Stat(local)).Size()), unix.PROT_READ, unix.MAP_PRIVATE))
-	pages := must.Get(unix.Mmap(must.Get(unix.Open(path, access, 0)), 0, len(want), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE))
+	fd := must.Get(unix.Open(path, access, 0))
+	if strings.HasSuffix(os.Args[1], andWrites) {
+		if _, err := unix.Write(fd, make([]byte, page)); err == nil {
+			panic("the write has succeeded")
+		}
+	}
+	pages := must.Get(unix.Mmap(fd, 0, len(want), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE))
 	orders, answers := json.NewDecoder(os.Stdin), json.NewEncoder(os.Stdout)
 	must.Do(answers.Encode(path))
 	for o := new(order); orders.Decode(o) == nil; {
@@ -242,6 +251,11 @@ func TestNothingChangesASharedFile(t *testing.T) {
 		if err == nil {
 			t.Errorf("%s has succeeded", change)
 		}
+	}
+	// N3734: a QEMU's handle is cached, so its write changed the page before it failed.
+	s.mapperOf("memory-backend-file,mem-path="+path+andWrites).reads(0, mib)
+	if size, err := unix.Getxattr(path, "security.capability", make([]byte, 64)); err == nil {
+		t.Errorf("the file shows %d bytes of capabilities", size)
 	}
 	reader.reads(0, 8*mib)
 }

@@ -11,8 +11,10 @@
 //
 //   - A read fails only if its thread has been killed. An error would be SIGBUS for a mapping, so every other read waits.
 //   - The files' bytes never change, so no open drops a cached page.
-//   - No store can reach a cached page. A handle that may write gets the cache only if its program is known to map it privately;
+//   - No mistake can change a cached page. A handle that may write gets the cache only if its program is known to map it privately;
 //     see [mapsPrivately]. Any other is uncached, so the kernel refuses to map it shared, and passes its writes here to be refused.
+//     A write through a cached handle fails before it touches a page; see [folder.GetXAttr]. So only a shared mapping that the
+//     command line does not show can make a store, which docs/promises.md states as a limit.
 //   - Every lock is granted, and none is seen. It would guard nothing, and one reader's lock would make every other QEMU refuse the file.
 //   - The server never waits for a client, and never touches the mount.
 package sharefs

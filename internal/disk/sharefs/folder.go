@@ -101,13 +101,23 @@ func (f *folder) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fus
 	return fuse.OK
 }
 
+// GetXAttr makes a write fail before it has changed a page. For a cached handle, the kernel stores the bytes first and asks afterwards.
+// But before that it must remove any capabilities that the file has, and this is refused. So the files claim to have some, if only their
+// size is asked for. Whoever asks for the value finds none.
+func (f *folder) GetXAttr(_ <-chan struct{}, _ *fuse.InHeader, name string, value []byte) (uint32, fuse.Status) {
+	if name == "security.capability" && len(value) == 0 {
+		return 1, fuse.OK
+	}
+	return 0, fuse.ENODATA
+}
+
 // mapsPrivately reports whether a command line is QEMU's, has files of this name only as memory, and shares no file as memory.
 // A container may have the file under another path, and a link may give it any name.
 func mapsPrivately(arguments []string, name string) (private bool) {
 	const backend = "memory-backend-file"
 	for _, argument := range arguments {
 		options := strings.Split(argument, ",")
-		isMemory := strings.TrimPrefix(options[0], "qom-type=") == backend
+		isMemory := options[0] == backend || slices.Contains(options, "qom-type="+backend)
 		isNamed := slices.ContainsFunc(options, func(option string) bool { return strings.Contains(option, "/") && path.Base(option) == name })
 		isShared := slices.ContainsFunc(options, func(option string) bool {
 			key, value, _ := strings.Cut(option, "=")

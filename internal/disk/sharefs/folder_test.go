@@ -19,6 +19,7 @@ func TestOnlyPrivateMemoryOfQEMUMayBeCachedForAWriter(t *testing.T) {
 		object + " -drive if=pflash,file=/a/memory": false, object + " " + object + ",share=yes": false,
 		object + " -object memory-backend-file,mem-path=link,share=on":                             false,
 		object + ` -object {"qom-type":"memory-backend-file","mem-path":"/a/memory","share":true}`: false,
+		object + " -object id=b,qom-type=memory-backend-file,mem-path=link,share=on":               false,
 		"cat /a/memory": false, "": false,
 	} {
 		if got := mapsPrivately(strings.Fields(line), "memory"); got != want {

@@ -24,7 +24,7 @@ const (
 	opLookup, opForget, opGetAttr, opOpen, opRead, opStatFS, opRelease, opFsync, opInit = 1, 2, 3, 14, 15, 17, 18, 20, 26
 	opOpenDir, opReadDir, opReleaseDir, opInterrupt, opBatchForget                      = 27, 28, 29, 36, 42
 	opSetAttr, opSymlink, opMknod, opMkdir, opUnlink, opRmdir, opRename, opLink         = 4, 6, 8, 9, 10, 11, 12, 13
-	opWrite, opCreate, opFallocate                                                      = 16, 35, 43
+	opWrite, opCreate, opFallocate, opGetXAttr, opRemoveXAttr                           = 16, 35, 43, 22, 24
 	opGetLock, opSetLock, opAwaitLock                                                   = 31, 32, 33
 )
 
@@ -158,7 +158,7 @@ func (s *Server) serve(ctx context.Context, slot int) {
 		if s.reply(r, 0) {
 			s.table.opens.Add(-1)
 		}
-	case opInit, opLookup, opGetAttr, opStatFS, opOpenDir, opReadDir:
+	case opInit, opLookup, opGetAttr, opStatFS, opOpenDir, opReadDir, opGetXAttr:
 		s.delegate(r)
 	case opReleaseDir, opFsync, opSetLock, opAwaitLock:
 		s.reply(r, 0)
@@ -166,7 +166,7 @@ func (s *Server) serve(ctx context.Context, slot int) {
 		s.reply(r, 0, bytesOf(&fuse.LkOut{Lk: fuse.FileLock{Typ: unix.F_UNLCK}}))
 	case opForget, opBatchForget, opInterrupt: // These get no reply. No signal fails a read, as none would on a disk.
 		s.release(r)
-	case opSetAttr, opSymlink, opMknod, opMkdir, opUnlink, opRmdir, opRename, opLink, opWrite, opCreate, opFallocate:
+	case opSetAttr, opSymlink, opMknod, opMkdir, opUnlink, opRmdir, opRename, opLink, opWrite, opCreate, opFallocate, opRemoveXAttr:
 		s.reply(r, unix.EROFS)
 	default:
 		s.reply(r, unix.ENOSYS)
