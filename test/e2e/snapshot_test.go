@@ -252,7 +252,7 @@ func TestAGuestResumesOnlyBesideTheFilesThatItHasRead(t *testing.T) {
 			drive("file=flat.vmdk"):                                        "in other files",
 			drive("file=overlay"):                                          "backing file",
 			drive("driver=raw,file.driver=qcow2,file.file.filename=split"): "cannot be compared",
-			" -readconfig /dev/null":                                       "-readconfig",
+			drive("file=whole -readconfig /dev/null"):                      "-readconfig",
 		} {
 			f.ends("snapshot base --name snap --ready true -- "+bareQEMU+toSave+options, 2, cause)
 		}
