@@ -44,6 +44,11 @@ What is saved in `TMPDIR` keeps the 2 GiB. [Testing](testing/sources.md#bombs) t
 - It reads data past the end of a truncated file as zeros. `qemu-img map` gives the offsets, which are checked first.
 - It reads a differencing VHD as if its parent were blank, and sizes some VHDs by a geometry that is smaller than the disk.
 
+## Sectors of 4 KiB
+
+Guests get sectors of 512 bytes, so they find no partitions on a disk whose GPT was made for 4 KiB, and publishing one spent its name on a disk that could not boot (N2609). Such a disk is now
+refused (3467604c). A hypervisor can be set to present large sectors, so `--allow-large-sectors` lets it through. The rule at first [caught a hybrid ISO too](testing/buckets.md).
+
 ## Slow servers
 
 Waiting longer for an answer would make a lost request cost minutes. Hanging up and doubling the wait would cancel each build of an image factory, and take 12 minutes for a build of 5. So a silent

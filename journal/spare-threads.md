@@ -5,7 +5,7 @@ This entry finds one of the causes, and takes 4 to 8% off a cold host. **The aim
 
 ## The method
 
-All runs are the judge's, on 32-core VMs that ran nothing else. The first VM's host withheld 80 to 290 CPU-s a run, and its runs are not used. The others withheld under 10, but for 19 in dnbd3's `private`.
+All runs are of a measuring program from outside the project, on 32-core VMs that ran nothing else. The first VM's host withheld 80 to 290 CPU-s a run, and its runs are not used. The others withheld under 10, but for 19 in dnbd3's `private`.
 
 Two storms of one build differ by 5%, which hides most changes. So a wrapper gave the hosts of **one** storm different switches, in turn by their numbers, and each host's processor time was read between
 the first attach and the last boot. With five groups, `blind` gives each group its own traces. That moves a group's processor time by about 2% and its boots by 5%, so such boots say nothing.

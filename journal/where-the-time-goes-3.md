@@ -25,7 +25,7 @@ Each booted the first release once, and then took two next releases 36 s apart. 
 | The first publish; the GB that it sent; the warming | 172; 17; 33 | 246; 12; 112 | |
 | An origin's peak memory, in MB | 463, 466 | 352, 371 | |
 
-At the end, plain TLS streams drew only about 400 and 150 MB/s from the two origins, or under half of the brief's 10 Gb/s.
+At the end, plain TLS streams drew only about 400 and 150 MB/s from the two origins, or under half of the 10 Gb/s that the target assumes.
 
 - **The ratio of 0.55 flatters the new build.** The origins' VMs lost more and more time to other tenants as the hour went on, and 7247799c had the worse half. On other machines it was bootable in 8.4 to 11.1 s.
   I had planned a third turn with the new build, which would have shown that drift, and dropped it when the first two took twice their planned time.

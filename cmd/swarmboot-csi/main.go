@@ -46,6 +46,8 @@ type holdCommand struct{ folders }
 func (c *holdCommand) Run(ctx context.Context) error { return kube.Hold(ctx, c.config()) }
 
 type runCommand struct {
+	// Boot spares a pod the checks of a resume. It is off because a boot takes many times as long. Turn it on for a command that does not
+	// fit the snapshot, or for a container that restarts on its written disk. See journal/snapshots.md.
 	Boot    bool     `help:"Boot the disk, even if the image is a snapshot."`
 	Volume  string   `arg:"" type:"path" help:"Where the pod has mounted a writable volume."`
 	Command []string `arg:"" help:"The command, after --, with placeholders such as {drive}."`

@@ -8,6 +8,7 @@ spec:
   containers:
     - name: guest
       image: localhost/qemu
+      imagePullPolicy: IfNotPresent # so that an image which was imported on the host works without a tag
       securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
       command:
         - qemu-system-x86_64

@@ -50,9 +50,11 @@ type nodeCommand struct {
 	KeepAwake bool          `default:"true" negatable:"" help:"Keep idle processors out of deep sleep while guests make many requests (default: on)."`
 	// ControlGroup lets jobs run without root. It is off because every member can read every image, and use up the host's space.
 	// Set it to a group that holds only the users who run jobs. See journal/disk-life.md.
-	ControlGroup string   `placeholder:"GROUP" help:"Let this group's members have disks of their own, without root."`
-	GroupPrefix  []string `placeholder:"GROUP=PREFIX" help:"Let this group's members use the images whose names start with PREFIX. The control group's members can then use no others. Repeat it for more groups or prefixes."`
-	Monitor      string   `placeholder:"IP:PORT" help:"Where to serve metrics and health checks, or off (default: 127.0.0.1:7481, if it is free)."`
+	ControlGroup string `placeholder:"GROUP" help:"Let this group's members have disks of their own, without root."`
+	// GroupPrefix keeps teams on one host from each other's images. It is off because only the operator knows the teams. Set it on
+	// hosts that several teams share. See journal/teams.md.
+	GroupPrefix []string `placeholder:"GROUP=PREFIX" help:"Let this group's members use the images whose names start with PREFIX. The control group's members can then use no others. Repeat it for more groups or prefixes."`
+	Monitor     string   `placeholder:"IP:PORT" help:"Where to serve metrics and health checks, or off (default: 127.0.0.1:7481, if it is free)."`
 
 	// Ephemeral keeps a host that has gone from holding back gc. It is off because a host that is only cut off for EphemeralSilence
 	// can lose a removed image under its guests. Turn it on for autoscaled hosts. See journal/departing-hosts.md.

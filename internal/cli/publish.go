@@ -45,7 +45,8 @@ type publishCommand struct {
 	// AllowTruncated accepts a disk that was cut short on purpose. It is off because a short disk is usually a copy that broke off.
 	// Give it only for an image whose missing end is known to be unused. See journal/reading-images.md.
 	AllowTruncated bool `help:"Accept a disk that is shorter than its partition table or file system says."`
-	// AllowLargeSectors is for guests whose hypervisor is set to such sectors. It is off because no other guest finds the disk's partitions.
+	// AllowLargeSectors accepts a disk that is partitioned for sectors of 4 KiB. It is off because a guest with the usual 512 bytes finds
+	// no partitions, and the name is then spent. Give it if the hypervisor presents such sectors. See journal/judging-sources.md.
 	AllowLargeSectors bool `help:"Accept a disk that is partitioned for sectors of 4 KiB. Its guests' hypervisor must be set to give them those."`
 	// Early takes the upload out of the wait, which halved a first image's whole wait on slow links. It is off because guests then
 	// depend on this command, and the image becomes safe later. Turn it on where the upload takes longer than the compressing, and

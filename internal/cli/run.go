@@ -36,8 +36,10 @@ type runCommand struct {
 	diskFlags
 	// KeepOnFailure leaves a failed job's disk to be examined. It is off because kept disks take space. Turn it on where someone
 	// will look at failures. See journal/disks-that-end.md.
-	KeepOnFailure bool          `help:"Keep the disk unless the command exits with 0 of its own accord."`
-	Timeout       time.Duration `env:"SWARMBOOT_RUN_TIMEOUT" config:"table" placeholder:"DURATION" help:"End the job and exit 124 once its command has run for this long, such as 30m; 0 is never."`
+	KeepOnFailure bool `help:"Keep the disk unless the command exits with 0 of its own accord."`
+	// Timeout frees a host from a job that hangs. It is off because only the user knows how long a job may take. Set it for every job
+	// that nobody watches. See journal/why-a-storm-is-slow.md.
+	Timeout time.Duration `env:"SWARMBOOT_RUN_TIMEOUT" config:"table" placeholder:"DURATION" help:"End the job and exit 124 once its command has run for this long, such as 30m; 0 is never."`
 	// Boot spares a job the checks of a resume. It is off because a boot takes many times as long. Turn it on for a command that does not
 	// fit the snapshot, or for a disk that has been written to. See journal/snapshots.md.
 	Boot bool `help:"If the image is a snapshot, boot its disk, and leave its memory unused."`
