@@ -160,7 +160,9 @@ func inheritedParts(disk nodeapi.Disk) (parts []publish.PartFile, _ error) {
 func (c *snapshotCommand) publishSaved(e *env, j *job.Job, revision string, parts []publish.PartFile) error {
 	for _, name := range j.Disk.Names() {
 		changes, err := j.Node.Changes(e.ctx, nodeapi.Compare{VM: j.Disk.VM, ID: j.Disk.ID, Disk: name})
-		if err == nil && changes.Written {
+		if err == nil && changes.Written == nil {
+			err = fmt.Errorf("the node is too old to say whether the disk %s has been written to: restart it with this release", name)
+		} else if err == nil && *changes.Written {
 			err = snapshot.FurtherDiskWritten(name)
 		}
 		if err != nil {

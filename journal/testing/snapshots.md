@@ -36,11 +36,35 @@ snapshot's `-uuid` and `-smbios`.
   While a tag moved to and fro, each of 15 jobs had the parts of its own disk.
 - A real libvirtd started a snapshot's disk, and left no mount. A killed `run` leaves one, which the next job clears.
 
+## A second reading
+
+This looked for other content that a clone's devices could have, for ways into the shared pages, and for gaps in the fixes above. Each fault
+was first shown on the build before its fix, with QEMU 7.2. All are fixed, and have tests.
+
+| ID | What happened | Cause and fix |
+|---|---|---|
+| N3730 | A clone ran beside a read-only qcow2 whose data file had changed | Only the drive's own file was hashed. It must now be raw, or a qcow2 with no data file. Hashing the data file lost, since a command can name another than the header does |
+| N3731 | A clone ran with another `-fw_cfg`, which is not in the stream | Names and contents are now compared. They come from the command, so `-readconfig` is refused |
+| N3732 | A clone ran with another 9p `mount_tag` | It is now compared |
+| N3734 | With its memory's part also as a writable drive, through a link or `drive_add`, QEMU's write failed and still changed every guest's page | The write now fails before the copy. [The journal of shared files](../shared-files.md) says how. `mapsPrivately` also missed a shared backend whose `qom-type` was not its first option |
+| N3735 | With a node of 0.6.0, N3604 was back: a snapshot was published without a write to its further disk | That node's answer lacks `written`, which counted as false. Such a snapshot is now refused. One without further disks still works |
+
+The other fixes were read, and no gap was found. These held:
+
+- A VMDK was no way in, since QEMU refuses to migrate one. It is now refused before the boot. So were read-only drives over NBD, by socket or TCP, and `fat:`.
+- After the file of `-bios` or of a read-only flash drive was overwritten, a clone still had the saved bytes at its reset vector.
+- A writable drive on another part than the memory changed nothing, even through a link.
+- Linux was saved while it wrote with `fsync`, after its node had been stopped once and killed once. The snapshot went through `backup` to a folder,
+  the store was replaced by the copy, and an empty host resumed it by its tag. The clone had its shell's variable and the right sums, and `e2fsck` passed its commit.
+- A boot sector's snapshots resumed on another host after a stop or a kill of the node during `--ready`, and after a save that began while the node was down.
+
+A mounted 9p share was not tried with a guest. The manual follows QEMU's own message, that migration is disabled while one is mounted.
+
 ## What is left
 
 - SIGBUS needs a restart of the node while a folder has no holder. No `run` with its disk met that, since its guest ends with it. Two cases did, and the
   manual states both: an `attach` whose `hold-share` had been killed, and a job after `detach --force`.
-- `mapsPrivately` still reads only a command line. By its code, a QEMU that also has the part as a writable drive through a link, or is given a shared backend
-  through its monitor, can change the cached pages. Only root, the folder's user and its `--socket-owner` can open the file.
-- By the code, a read-only drive is hashed by its own file only, so a qcow2's data file or a VMDK's extents are not compared.
+- A QEMU with a part as private memory can change the cached pages if its monitor adds the same file with `share=on` (N3733). That takes a deliberate
+  act of the folder's own user, so the promises state it, and `disks/private-memory-spares-other-guests` shows it.
+- A read-only drive's file that changes while a clone runs is not noticed, as it is not under a guest that has booted.
 - KVM and a real systemd were not tried.

@@ -71,7 +71,7 @@ func (t *Table) Changes(caller context.Context, c nodeapi.Compare) (nodeapi.Chan
 		found.image.Digest, found.image.Size = disk.Digest, disk.ImageSize
 		found.blank = disk.Blank()
 		written, err := found.disk.Changed(0, disk.Size)
-		return nodeapi.Changes{Disk: described, Revision: found.revision, Written: written, Kept: found.kept, Data: found.data}, err
+		return nodeapi.Changes{Disk: described, Revision: found.revision, Written: &written, Kept: found.kept, Data: found.data}, err
 	})
 }
 

@@ -25,7 +25,7 @@ type Compare struct {
 type Changes struct {
 	Disk     Disk                 `json:"disk"`
 	Revision string               `json:"revision"`
-	Written  bool                 `json:"written"` // this one of the VM's disks has been written or zeroed
+	Written  *bool                `json:"written"` // this one of the VM's disks has been written or zeroed; 0.6.0 does not say
 	Kept     List[index.Reusable] `json:"kept"`
 	Data     List[index.Range]    `json:"data"`
 }
