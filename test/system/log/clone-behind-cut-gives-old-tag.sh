@@ -2,7 +2,7 @@
 # The limit of promise 7: an origin of a pair is cut off with a client, and a snapshot of its disk starts at its address. The snapshot has
 # all that shows who holds the vote, so the tag moves, and the original confirms the old one. CONTROL=1 starts a `cp` instead.
 # Stated limit.
-# docs/promises.md states it under "A snapshot cannot be told from the original".
+# docs/promises.md states it under "A storage snapshot cannot be told from the original".
 . "${LIB:?}/preamble.bash"
 . "$LIB/far.bash"
 A=10.0.0.2:$PORT B=10.0.0.1:$PORT; farm $A $B

@@ -2,7 +2,7 @@
 # X103, the limit of promise 7: the device under every member goes back to a snapshot, and no host that heard of the later move calls.
 # No program can tell that from a restart, so the old tag is confirmed. CONTROL=1 restores a `cp` of each store instead.
 # Stated limit.
-# docs/promises.md states it under "A snapshot cannot be told from the original".
+# docs/promises.md states it under "A storage snapshot cannot be told from the original".
 . "${LIB:?}/preamble.bash"
 truncate -s 600M disk.img; mkfs.ext4 -q disk.img && mkdir fs && mount -o loop disk.img fs && mkdir fs/A fs/B || broken "a loop device"
 ln -s fs/A sA; ln -s fs/B sB

@@ -2,7 +2,7 @@
 # N2804, a limit of promise 7: a lone origin has had all its images by `publish --store`, and has never run for 2 s. It names rc2 to a host
 # before it gives receipts, and goes back to a snapshot. The name is then given to other bytes. CONTROL=1 restores a `cp` instead.
 # Stated limit.
-# docs/promises.md states it under "A snapshot cannot be told from the original".
+# docs/promises.md states it under "A storage snapshot cannot be told from the original".
 . "${LIB:?}/preamble.bash"
 SIZE=1M PROBE=vms
 export SWARMBOOT_ORIGINS=$A; PEERS=none
