@@ -117,3 +117,21 @@ func TestADroppedOriginsReadingSpendsNoName(t *testing.T) {
 		must.Pass(t, err)
 	})
 }
+
+// N3680: an origin that came upon rot after its check of an upload would not record the image, so the publisher read its source again.
+func TestAnOriginMendsRotThatItFindsJustBeforeItRecordsAnImage(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		d := newDeal(t)
+		rotten := d.origins[1]
+		must.Pass(t, d.listener.Ready(t.Context(), d.record, originapi.Whole))
+		second, _, err := d.client(keys.Publisher, rotten).Meet(t.Context(), 1)
+		must.Pass(t, err)
+		must.Get(second.Bind(t.Context(), "upload", catalog.Binding{Record: d.record, Rereaders: 2}))
+		if len(must.Get(must.Get(rotten.store.NewProof()).Damaged(t.Context(), d.record))) == 0 {
+			t.Fatal("the reading has found no rot")
+		}
+		if must.Pass(t, d.listener.Shelve(t.Context(), d.record)); !rotten.has("rc2") || !rotten.hasData(d.record) {
+			t.Error("the origin lacks the image")
+		}
+	})
+}

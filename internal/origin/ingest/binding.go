@@ -83,7 +83,7 @@ func (u *Uploads) checkUnbound(r *http.Request, b *catalog.Binding) (err error) 
 	return nil
 }
 
-// OfferImage follows the binding of a name.
+// OfferImage follows the binding of a name. The rereading goes on meanwhile, and may have found rot since the upload was checked.
 func (u *Uploads) OfferImage(r *http.Request, ref catalog.Ref) (none struct{}, _ error) {
 	if err := serve.CallerOf(r.Context()).MayUse(ref.Name); err != nil {
 		return none, serve.Refused("%w", err)
@@ -101,5 +101,5 @@ func (u *Uploads) OfferImage(r *http.Request, ref catalog.Ref) (none struct{}, _
 			_, _ = u.config.Library.Plan(u.ctx, record) // whoever needs it hears of any failure
 		}()
 	}
-	return none, u.config.Replica.Shelve(record)
+	return none, u.shelveWithHelp(record)
 }
