@@ -403,3 +403,4 @@ current figures. [testing/](testing) has the other testers' reports, with the le
 | [testing/buckets](testing/buckets.md) | A bad backup that was called checked, three ways to bury a good one, and why plain http needs a checksum. |
 | [testing/pods](testing/pods.md) | A host's user could give a pod another image, and one pod's lock stopped all others. Disks held through restarts of the host. |
 | [testing/teams](testing/teams.md) | An early publish that heard another team's hashes, a standalone resume that hung, six more faults, and what a prefix costs. |
+| [testing/speed](testing/speed.md) | Rot on one origin could make a publisher read its source twice. The changes for speed held under kills, rot and the race detector. |
