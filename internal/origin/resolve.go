@@ -27,6 +27,8 @@ const (
 	briefTimeout = 300 * time.Millisecond
 	// passTimeout is the wait for another member's answer.
 	passTimeout = 150 * time.Millisecond
+	// rootTimeout is the wait for the store's device. An origin whose device hangs must still answer, since hosts may have the image.
+	rootTimeout = 100 * time.Millisecond
 )
 
 func (o *Origin) resolve(r *http.Request, q originapi.Query) (answer originapi.Answer, err error) {
@@ -56,8 +58,9 @@ func (o *Origin) resolve(r *http.Request, q originapi.Query) (answer originapi.A
 	} else if !o.offers(answer.Record) {
 		return answer, retry.Later(fmt.Errorf("it has yet to get image %s from another origin, or from a repeat of its publish", answer.Record.Name))
 	}
-	answer.HasParts = o.roots.hasParts(r.Context(), o.store, answer.Record)
-	if answer.HasParts && q.IndexVersion < index.Version { // that program would attach it, and then fail every read
+	if q.IndexVersion >= index.Version {
+		answer.HasParts = o.roots.mayHaveParts(r.Context(), o.store, answer.Record, time.After(rootTimeout))
+	} else if o.roots.mayHaveParts(r.Context(), o.store, answer.Record, nil) { // that program would attach it, and then fail every read
 		return answer, serve.Refused("image %s has parts, which need Swarmboot 0.7.0 or later: upgrade this host or command", answer.Record.Name)
 	}
 	answer.AlwaysAlone, answer.Run = o.farm.AlwaysAlone(), o.farm.run

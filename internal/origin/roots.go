@@ -3,6 +3,9 @@ package origin
 import (
 	"context"
 	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"swarmboot/internal/image/index"
 	"swarmboot/internal/image/piece"
@@ -12,6 +15,8 @@ import (
 
 // roots remembers which images have parts, so that a storm's lookups do not wait for the store's device.
 type roots struct {
+	reads singleflight.Group // so that a device that hangs holds one thread for each image
+
 	mu    sync.Mutex
 	known recent.Map[root]
 }
@@ -21,14 +26,26 @@ type root struct {
 	hasParts bool
 }
 
-// hasParts is false if the root page cannot be read here. Another origin may know better, and otherwise the caller meets that by itself.
-func (r *roots) hasParts(ctx context.Context, source piece.Source, image store.Record) bool {
+// mayHaveParts is false if the root page cannot be read here. Another origin may know better, and otherwise the caller meets that by itself.
+// It is true if the device takes longer than patience, so that the caller gets the page from whoever has it. A nil patience never ends.
+func (r *roots) mayHaveParts(ctx context.Context, source piece.Source, image store.Record, patience <-chan time.Time) bool {
 	r.mu.Lock()
 	known, _ := r.known.Get(image.Digest.Key())
 	r.mu.Unlock()
 	if known.digest == image.Digest {
 		return known.hasParts
 	}
+	reading := r.reads.DoChan(image.Digest.String(), func() (any, error) { return r.read(context.WithoutCancel(ctx), source, image), nil })
+	select {
+	case read := <-reading:
+		return read.Val.(bool)
+	case <-patience:
+	case <-ctx.Done():
+	}
+	return true
+}
+
+func (r *roots) read(ctx context.Context, source piece.Source, image store.Record) (hasParts bool) {
 	parts, err := index.New(source, image.Digest, image.Size).Parts(ctx, piece.Need{})
 	if err == nil {
 		r.mu.Lock()

@@ -22,6 +22,6 @@ type PartsKnown string
 // What can be known.
 const (
 	NoParts      PartsKnown = ""
-	SomeParts    PartsKnown = "some"
+	SomeParts    PartsKnown = "some"    // or the origin could not tell in time
 	UnknownParts PartsKnown = "unknown" // no origin has been asked
 )
