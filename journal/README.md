@@ -404,3 +404,4 @@ current figures. [testing/](testing) has the other testers' reports, with the le
 | [testing/pods](testing/pods.md) | A host's user could give a pod another image, and one pod's lock stopped all others. Disks held through restarts of the host. |
 | [testing/teams](testing/teams.md) | An early publish that heard another team's hashes, a standalone resume that hung, six more faults, and what a prefix costs. |
 | [testing/speed](testing/speed.md) | Rot on one origin could make a publisher read its source twice. The changes for speed held under kills, rot and the race detector. |
+| [testing/chance](testing/chance.md) | The new tests held on crowded cores and in a PID namespace. A lookup had begun to wait for an origin's hung device. |
