@@ -2,7 +2,6 @@ package await
 
 import (
 	"os"
-	"runtime"
 	"sync"
 	"time"
 	"unsafe"
@@ -167,37 +166,13 @@ func (w *Worker) rejoin() {
 	}
 }
 
-var pinMode = os.Getenv("X_PIN")
-
 func (w *Worker) work() {
-	served, pinned := 0, false
-	var all unix.CPUSet
-	defer func() {
-		if pinned {
-			_ = unix.SchedSetaffinity(0, &all)
-			_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_NORMAL, Runtime: 100000}, 0)
-			runtime.UnlockOSThread()
-		}
-	}()
 	for idle := 0; ; {
 		event, timed := w.pool.wait()
 		if s := w.pool.take(event); s != nil {
 			s.handle(w, event.Events)
 			s.handling.Done()
 			idle = 0
-			if served++; served == 4 && pinMode != "" {
-				pinned = true
-				runtime.LockOSThread()
-				var cpu uint32
-				var one unix.CPUSet
-				_, _, _ = unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&cpu)), 0, 0)
-				_ = unix.SchedGetaffinity(0, &all)
-				one.Set(int(cpu))
-				_ = unix.SchedSetaffinity(0, &one)
-				if pinMode == "idle" {
-					_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0)
-				}
-			}
 		} else if timed {
 			idle++
 		} else {

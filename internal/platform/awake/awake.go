@@ -22,17 +22,12 @@ import (
 // The period is also the longest that processors stay awake for nothing.
 const fewIdle, busyRequests, period = 8, 50, 100 * time.Millisecond
 
-// Guests that make 4,000 requests a second for 0.3 s do little but wait for the node, so the limit is held for them on any machine.
-// A boot's bursts are shorter. See journal/one-request-at-a-time.md.
-const steadyRequests, steadyPeriods = 400, 3
-
 // SleepInhibitor holds idle processors out of deep sleep while requests come fast. The kernel does the waiting, in its idle loop,
 // so no task loses time to it. Nothing runs while no requests come.
 type SleepInhibitor struct {
 	idle     func() int
 	requests atomic.Int64  // in this period
 	enough   chan struct{} // has a token once they have reached busyRequests
-	streak   int           // Run's: the latest periods in a row that had steadyRequests
 }
 
 // New returns an inhibitor that does nothing until Run. Only that calls idle, which counts the machine's idle processors.
@@ -62,19 +57,7 @@ func IdleProcessors() func() int {
 
 // pays reports whether so many requests in a period are worth what the limit now costs.
 func (s *SleepInhibitor) pays(requests int64) bool {
-	if os.Getenv("X_OLD_RULE") != "" {
-		return requests >= busyRequests
-	}
 	return requests >= busyRequests && requests >= int64(1+s.idle()-fewIdle)*busyRequests
-}
-
-// endPeriod reports whether the limit should be held in the next one.
-func (s *SleepInhibitor) endPeriod() bool {
-	requests := s.requests.Load()
-	if s.streak++; requests < steadyRequests {
-		s.streak = 0
-	}
-	return s.streak >= steadyPeriods && os.Getenv("X_NO_STREAK") == "" || s.pays(requests)
 }
 
 // Count notes one request. It never blocks.
@@ -99,11 +82,10 @@ func (s *SleepInhibitor) Run(ctx context.Context, hold func() (io.Closer, error)
 		case <-s.enough:
 		}
 		if time.Since(since) > period || starved() {
-			s.streak = 0
 			continue
 		}
 		// With many idle processors, the rest of the period must show how fast the requests really come.
-		if !s.pays(busyRequests) && (!retry.Sleep(ctx, period-time.Since(since)) || !s.endPeriod()) {
+		if !s.pays(busyRequests) && (!retry.Sleep(ctx, period-time.Since(since)) || !s.pays(s.requests.Load())) {
 			continue
 		}
 		held, err := hold()
@@ -113,7 +95,7 @@ func (s *SleepInhibitor) Run(ctx context.Context, hold func() (io.Closer, error)
 		}
 		for busy := true; busy; {
 			s.requests.Store(0)
-			busy = retry.Sleep(ctx, period) && s.endPeriod() && !starved()
+			busy = retry.Sleep(ctx, period) && s.pays(s.requests.Load()) && !starved()
 		}
 		held.Close()
 		select {
