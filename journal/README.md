@@ -222,6 +222,7 @@ Entries from before 0.7.0 name scripts in `test/known`. Those are now in `test/s
 | [parts](parts.md) | An image's parts lie after its disk in one index, and only the root page lists them. | Yes. |
 | [shared-files](shared-files.md) | The node serves an image's parts through one FUSE mount, which has no owner: each of its users keeps it alive. | Yes. |
 | [snapshots](snapshots.md) | A stand-in for QEMU lets any command save or resume a guest, and both sides compare their machines through QMP. | Yes. |
+| [timing-resumes](timing-resumes.md) | A resume's time goes to four starts of this program and to QMP, and the origins' 2.68 copies were one copy of the whole image. | Yes. Two targets are missed. |
 | [publish](publish.md) | An image is cut in parallel with the same digest on any number of cores, and stored in packs. | Yes. [publish-cost](publish-cost.md) changed how stored pieces are recognised. |
 | [publish-cost](publish-cost.md) | New pieces use a faster level of zstd, and a seal confirms an old piece without decoding it. | The seal does. [libzstd](libzstd.md) replaced the encoder, and [next-release](next-release.md) the reading of every old piece. |
 | [libzstd](libzstd.md) | libzstd compresses new pieces where there is a C compiler, and stored pieces keep their names. | Yes. |

@@ -30,8 +30,8 @@ under emulation. It took an 80-line script, and memory started on the wrong disk
 
 ## Measured
 
-`bench/resumes real`, one run on four cores of a crowded machine, under QEMU 7.2's emulation. [The performance page](../docs/performance.md#snapshots)
-has the figures. A resume through `run` took 60 to 75 ms more than one from local files. Timestamps in three resumes of a smaller guest divide that:
+`bench/resumes real`, one run on four cores of a crowded machine, under QEMU 7.2's emulation. [timing-resumes](timing-resumes.md)
+has later runs. A resume through `run` took 60 to 75 ms more than one from local files. Timestamps in three resumes of a smaller guest divide that:
 
 | Step | ms |
 |---|---|
