@@ -118,6 +118,7 @@ Entries from before 0.7.0 name scripts in `test/known`. Those are now in `test/s
 | [longer-queues](longer-queues.md) | A queue that is longer than QEMU announced gets a spare record, and tests run with two releases of QEMU. | Yes. |
 | [awake](awake.md) | A busy node keeps idle processors out of deep sleep, and does not poll. | Yes, and [warm-storm](warm-storm.md) extends it to busy machines. [round-trips](round-trips.md) narrows it. |
 | [round-trips](round-trips.md) | A request's time goes in crossing cores. Processors stay awake only if few are idle, a host steers once, and vhost-user-blk uses the pool. | Yes, though the aims were missed. |
+| [one-request-at-a-time](one-request-at-a-time.md) | A large, idle machine still sleeps, although that costs a lone guest up to a fifth of its requests. | Yes, though the aim was missed. |
 | [spare-threads](spare-threads.md) | A node on shared processors keeps no idle thread, and an origin believes only a standing queue on the way back. | Yes, though the aims were missed. |
 | [cpu](cpu.md) | Where 0.1.0's processor time went, and why zstd stays the default. | The codec does. [resident-pieces](resident-pieces.md) replaced the data path. |
 
@@ -131,6 +132,8 @@ Entries from before 0.7.0 name scripts in `test/known`. Those are now in `test/s
 | More workers, or several pools of them | They gained nothing. | [worker-pool](worker-pool.md) | d2498ad |
 | Only as many workers as are busy | Boots were later, for no less processor time. | [round-trips](round-trips.md) | 67665ea9 |
 | Waiting for a request without arming epoll | It saved 2% of a dense host's processor time. | [spare-threads](spare-threads.md) | 76483b55 |
+| Keeping processors awake after a streak of requests | It cost processor time, and fio stayed slow. | [one-request-at-a-time](one-request-at-a-time.md) | 2b224be0 |
+| Workers that stay on one core, in the idle class | An idle host was quicker, and a busy farm far slower. | [one-request-at-a-time](one-request-at-a-time.md) | 2b224be0 |
 | Replying from the idle class | Reads were no quicker. | [round-trips](round-trips.md) | 3a1dbfb1 |
 | Polling an NBD socket | Keeping processors awake saves more wake-ups, for less processor time. | [awake](awake.md) | e8a0ccb |
 | Polling a guest's vhost-user rings | It helps only where processors cannot be kept awake, at six times the processor time. | [vhost-user](vhost-user.md) | 2633c67 |

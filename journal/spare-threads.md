@@ -94,7 +94,7 @@ dnbd3 was slower in `private` than in any earlier sitting, which one run does no
 | 128 KiB writes, 16 | 6,915, 6,535 | 6,904, 6,620 | 0.99 |
 | 128 KiB writes, flushed | 1,429, 1,604 | 1,045, 1,139 | 1.39 |
 
-Both slow loads stay under the 12,000 requests a second at which a node [keeps 31 idle processors awake](round-trips.md#keeping-processors-awake), and the first also decodes pieces. Neither cause was tested.
+Both slow loads stay under the 12,000 requests a second at which a node [keeps 31 idle processors awake](round-trips.md#keeping-processors-awake), and the first also decodes pieces. [A later test](one-request-at-a-time.md) found that rule to be the cause.
 
 Warm boots under plain `run`, by `bench/jobs.sh`, took 5.20 and 5.22 s for two guests against 4.75 and 4.77, and 6.48 and 6.56 for eight against 6.07 and 6.04. That is 1.09 and 1.08, where the aim was 1.0.
 The difference of 0.45 s is about what [a boot's flushes](one-sync.md#what-it-gains) cost, which 7247799c skipped.
