@@ -174,3 +174,9 @@ Reading found [N2500](bugs/N2500-a-loop-device-that-is-being-detached.md) and [N
 
 `TestHostsThatHaveBootedNothingFetchOneCopyOfAnUploadBetweenThem` is unchanged. With sleeps of up to 2 s it failed in about a third of its runs, in two ways. The guest got too much from the
 origin, as hedged reads would. Or a root never fetched a few of its pieces, which was not traced. It passed 36 times of 36 under the race detector on crowded cores.
+
+## A test that depended on its PID namespace
+
+`TestTheNodesNextRunFindsTheMountsThatLast` took its own session's ID for a holder's. In a PID namespace whose session is led from outside, as in CI, that ID is 0. So it failed there every time, and never on a developer's machine.
+`unshare --pid --fork --mount-proc go test` shows it. The test now starts a session of its own. The same run failed N213's script, whose likely cause is in [dropping-cards](dropping-cards.md).
+That cause had to be inferred, since only the end of CI's output was kept. `.ci/run` now repeats each failure's first lines there.

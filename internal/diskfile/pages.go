@@ -90,7 +90,7 @@ func (p *pages) dropperWaitsForWriter(isRead func(span) bool) bool {
 		return false
 	}
 	stat, _ := process.Stat(d.process.Process.Pid) // one that is out of sight must not hold a writer for ever
-	return stat.State != "R"
+	return stat.State == "D" || stat.Comm != dropperName
 }
 
 // dropMissed drops the pages that may have missed a buffered write, and then has that answered. It never waits.

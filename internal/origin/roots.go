@@ -26,8 +26,8 @@ type root struct {
 	hasParts bool
 }
 
-// mayHaveParts is false if the root page cannot be read here. Another origin may know better, and otherwise the caller meets that by itself.
-// It is true if the device takes longer than patience, so that the caller gets the page from whoever has it. A nil patience never ends.
+// mayHaveParts is true if the root page cannot be read here within patience, so that the caller gets the page from whoever has it.
+// With a nil patience it waits for the device, and is true only of an image that is known to have parts.
 func (r *roots) mayHaveParts(ctx context.Context, source piece.Source, image store.Record, patience <-chan time.Time) bool {
 	r.mu.Lock()
 	known, _ := r.known.Get(image.Digest.Key())
@@ -35,17 +35,17 @@ func (r *roots) mayHaveParts(ctx context.Context, source piece.Source, image sto
 	if known.digest == image.Digest {
 		return known.hasParts
 	}
-	reading := r.reads.DoChan(image.Digest.String(), func() (any, error) { return r.read(context.WithoutCancel(ctx), source, image), nil })
+	reading := r.reads.DoChan(image.Digest.String(), func() (any, error) { return r.read(context.WithoutCancel(ctx), source, image) })
 	select {
 	case read := <-reading:
-		return read.Val.(bool)
+		return read.Val.(bool) || read.Err != nil && patience != nil
 	case <-patience:
 	case <-ctx.Done():
 	}
 	return true
 }
 
-func (r *roots) read(ctx context.Context, source piece.Source, image store.Record) (hasParts bool) {
+func (r *roots) read(ctx context.Context, source piece.Source, image store.Record) (hasParts bool, _ error) {
 	parts, err := index.New(source, image.Digest, image.Size).Parts(ctx, piece.Need{})
 	if err == nil {
 		r.mu.Lock()
@@ -53,5 +53,5 @@ func (r *roots) read(ctx context.Context, source piece.Source, image store.Recor
 		r.known.Limit = 1024
 		r.known.Set(image.Digest.Key(), root{image.Digest, len(parts) > 0})
 	}
-	return len(parts) > 0
+	return len(parts) > 0, err
 }

@@ -45,3 +45,15 @@ func TestALookupDoesNotWaitForADeviceThatHangs(t *testing.T) {
 		}
 	})
 }
+
+// N3741: a host would otherwise attach a snapshot without its memory.
+func TestAnOriginThatCannotReadARootDeniesNoParts(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		lost := r.publish("plain", tinyImage)
+		lost.Digest[0]++
+		if !new(roots).mayHaveParts(t.Context(), r.origins[0].store, lost, time.After(rootTimeout)) {
+			t.Error("it denies parts without having read the root page")
+		}
+	})
+}

@@ -31,3 +31,6 @@ The thinnest margin is that of `answers-behind-full-link`, whose patient call ne
 - An origin that cannot read an image's root page says that it has no parts. If no other origin knows better, a host then attaches the disk without them.
 - `dropperWaitsForWriter` takes any sleep of the dropper for a wait on the writer's page, also that for its next notice. If the file's server stalls for 200 ms just before it sends
   one, a write that the cache has missed could be answered a moment before its page goes.
+
+Two further faults were found by reading, and fixed afterwards. An origin that got an error from a root page answered that the image had no parts (N3741). It now says that it may have some.
+And any sleep of the dropper counted as a wait for the writer's page, although it also sleeps between drops. Now only a wait in the kernel does. That second one was never reproduced, and has no test of its own.

@@ -57,7 +57,7 @@ type Query struct {
 type Answer struct {
 	Record store.Record `json:"record"`
 	Plan   piece.Ref    `json:"plan"`
-	// HasParts spares the hosts a wait for the root page of every other image. An origin whose device is slow to tell sets it too.
+	// HasParts spares the hosts a wait for the root page of every other image. An origin that cannot tell in time sets it too.
 	HasParts bool `json:"has_parts,omitempty"`
 	// Unconfirmed means that the origin could not reach the log, and gives a name as it last knew it. 0.6.0 does so without StaleOK.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
