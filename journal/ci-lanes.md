@@ -104,3 +104,7 @@ Each of the three that came by chance had a cause outside the test that met it:
   The machine was so starved that making and healing a cut took up to 3 s. On such a machine the history check can still fail by X27, since it holds real processes to the real 2 s.
 
 N2235, the silent guest, did not show in either run, and is still unexplained.
+
+## The files have a lane of their own
+
+With the tests of shared files under two emulated kernels, `test/files` took as long as the scripts before it, and their lane was the last to end, after over 25 minutes. They now run side by side.
