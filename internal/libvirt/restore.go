@@ -79,8 +79,8 @@ func checkStamp(file, stamp string, last records.Save) error {
 		return nil
 	}
 	return fmt.Errorf("%s does not have the stamp of the domain's last save, so it may not match the Swarmboot disk; restore the file that was saved at %s. "+
-		"That file lacks the stamp only after `virsh save --xml`, an upgrade from 0.6.0, or a start without virsh. Once you are sure that it is the one, use "+
-		"`virsh save-image-edit` or `managedsave-edit` to make <run xmlns='%s' stamp='%s'/> the only such element in its <metadata>",
+		"That file lacks the stamp only after `virsh save --xml`, an upgrade from 0.6.0, a start without virsh, or a save at the moment of the start. "+
+		"Once you are sure that it is the one, use `virsh save-image-edit` or `managedsave-edit` to make <run xmlns='%s' stamp='%s'/> the only such element in its <metadata>",
 		file, last.Began.Format(time.RFC3339), stampNamespace, last.Stamp)
 }
 

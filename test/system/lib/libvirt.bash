@@ -16,6 +16,13 @@ install /dev/fd/8 /etc/libvirt/hooks/qemu.d/libvirt-hook || broken "the hook"; e
 printf 'origins = ["127.0.0.1:7400"]\nkey = "%s/k"\ndata = "%s/n1"\nmonitor = "off"\n[node]\nmemory = "256MiB"\n' "$W" "$W" >/etc/swarmboot/swarmboot.toml
 MEMORY=256MiB; origin A; SIZE=8M pub rc1; node 1
 libvirtd 2>>libvirtd.log & PID["libvirtd"]=$!; wait_for virsh version
+# The hook's requests for a stamp arrive after the start that they belong to, so a command has had its whole effect only once they have ended.
+stamping() { pgrep --ns $$ --nslist net -f '^virsh --connect'; }
+virsh() { command virsh "$@"; local code=$?; wait_for not stamping; return $code; }
+snapshot_memory() { # FILE and further flags. It outlasts the 20 ms by which the hook lets a file's time lag.
+  virsh -q snapshot-create-as web "$1" --memspec "file=$W/$1" --diskspec vda,snapshot=no "${@:2}" >/dev/null || broken "the snapshot $1"
+  sleep .05
+}
 domain() { # NAME, and the socket of its Swarmboot disk if it has one
   local meta='' disk=''
   [ $# = 1 ] || meta="<metadata><s:disk xmlns:s='urn:swarmboot:libvirt:1' image='rc1' socket='$2'/></metadata>"

@@ -36,7 +36,7 @@ cp -p third $managed || exit 2
 restored "a managed save that was copied back" 3 start web
 
 # Without virsh, a run keeps the stamp of the save that it came from.
-virsh -q save web "$W/fourth" && mv "$(command -v virsh)" /run/hidden-virsh || exit 2
+virsh -q save web "$W/fourth" && mv "$(type -P virsh)" /run/hidden-virsh || exit 2
 virsh() { /run/hidden-virsh "$@"; }
 restored "a save, without virsh," 3 restore "$W/fourth"
 put 5; virsh -q save web "$W/fifth" && cp fourth copy || exit 2

@@ -4,7 +4,8 @@
 . "${LIB:?}/preamble.bash"
 . "$LIB/libvirt.bash"
 flags=(--no-metadata); [ "$CONTROL" != 1 ] || flags=()
-domain web /run/vms/web.sock && virsh -q snapshot-create-as web s --memspec "file=$W/memory" --diskspec vda,snapshot=no "${flags[@]}" >/dev/null || exit 2
+domain web /run/vms/web.sock || exit 2
+snapshot_memory memory "${flags[@]}"
 io 'write -P 2 0 64k' && virsh -q save web "$W/last" && cp memory copy && cp -p memory dated && ln memory linked || exit 2
 for file in copy dated linked; do
   virsh -q restore "$W/$file" 2>said && wrong "a snapshot's memory ($file) runs on a later disk"
