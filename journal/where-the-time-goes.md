@@ -3,7 +3,7 @@
 ## The question, written before any machine was borrowed
 
 [The earlier runs](whole-wait.md) on 400 hosts gave the whole wait and its two halves, but not what the machines did meanwhile, and they left the slowest
-machines out. Before the next speed work is chosen: in a next release's whole wait on the brief's farm, at 0.6.0 (7247799c), what are the publisher, the origins and the
+machines out. Before the next speed work is chosen: in a next release's whole wait on the target farm, at 0.6.0 (7247799c), what are the publisher, the origins and the
 hosts busy with or waiting for, and why are the last hosts last? One machine of 32 cores cannot say, since 40 hosts' guests fill it, and then everything waits for
 a processor. The question is about the full size and its tail, so the smallest farm that answers it has 400 hosts: 200 machines of two hosts each.
 
@@ -14,10 +14,10 @@ The daemons and commands were 7247799c's, with default settings. The guests were
 
 - 400 hosts in racks of 20 ran two guests each, on 200 VMs of 4 cores (AMD EPYC). **No machine was left out,** every host was on time, and all 400 records of every run came back.
 - The two origins had 8 cores each. Each release had a publisher of its own, with 8 cores.
-- The image was `gen:30GB,seed=77`, the brief's full size, which stores as 12 GB. Each release rewrote 4% of it, which was 0.62 to 0.63 GB stored. No disk here holds that file, so it lay in the
+- The image was `gen:30GB,seed=77`, the full target size, which stores as 12 GB. Each release rewrote 4% of it, which was 0.62 to 0.63 GB stored. No disk here holds that file, so it lay in the
   publisher's memory, as a file that has just been built lies in the page cache.
 - The farm was warmed with the first release (`warm --farm`, 59 s) and booted it once. Three next releases then landed, a minute apart. Each guest called `attach --wait` as the publish began.
-- Links were not capped. Traffic ran through tunnels on the same cores, with round trips of 2 ms. Plain TLS streams to all hosts drew up to 669 and 861 MB/s from the two origins, which is about the brief's 10 Gb/s.
+- Links were not capped. Traffic ran through tunnels on the same cores, with round trips of 2 ms. Plain TLS streams to all hosts drew up to 669 and 861 MB/s from the two origins, which is about the target's 10 Gb/s.
 
 No guest read a wrong byte. Times are in seconds, and each cell has the three runs in their order.
 

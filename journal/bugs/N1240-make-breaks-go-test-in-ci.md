@@ -2,7 +2,7 @@
 
 ## Who found it
 
-CI, which refused a submission that had passed on the same machine.
+CI, which failed a commit that had passed on the same machine.
 
 ## How it showed
 

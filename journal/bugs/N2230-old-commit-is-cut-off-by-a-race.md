@@ -2,7 +2,7 @@
 
 ## Who found it
 
-CI, on a tree that had passed it twice. That refusal lost a whole session's commits.
+CI, on a tree that had passed it twice. That failure kept a long series of commits out.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Who found it
 
-The catalogue's simulation, in an earlier round.
+The catalogue's simulation, in earlier testing.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Who found it
 
-[A model tester](../testing/breaking-the-log.md), in an earlier round.
+[A model tester](../testing/breaking-the-log.md), in earlier testing.
 
 ## How it showed
 

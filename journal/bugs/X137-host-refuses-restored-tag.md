@@ -2,7 +2,7 @@
 
 ## Who found it
 
-[A model tester](../testing/fleet-keys-and-labels.md), in an earlier round.
+[A model tester](../testing/fleet-keys-and-labels.md), in earlier testing.
 
 ## How it showed
 

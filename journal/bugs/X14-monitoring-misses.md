@@ -2,7 +2,7 @@
 
 ## Who found it
 
-Known before this round, from the manual, the journal and the git history.
+It was already known, from the manual, the journal and the git history.
 
 ## How it showed
 

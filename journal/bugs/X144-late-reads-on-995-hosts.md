@@ -2,7 +2,7 @@
 
 ## Who found it
 
-Known before this round, from [one run of two](../whole-wait.md) with late reads of up to 2.08 s.
+It was already known, from [one run of two](../whole-wait.md) with late reads of up to 2.08 s.
 
 ## State
 

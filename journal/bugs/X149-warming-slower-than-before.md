@@ -2,7 +2,7 @@
 
 ## Who found it
 
-Known before this round, from [farms of 200 and 400 hosts](../slow-filling.md).
+It was already known, from [farms of 200 and 400 hosts](../slow-filling.md).
 
 ## State
 

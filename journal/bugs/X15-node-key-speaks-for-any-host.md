@@ -2,7 +2,7 @@
 
 ## Who found it
 
-It was known before this round, from [roster.md](../roster.md) and the manual.
+It was already known, from [roster.md](../roster.md) and the manual.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Who found it
 
-It was known before this round, from [contributor-keys.md](../contributor-keys.md).
+It was already known, from [contributor-keys.md](../contributor-keys.md).
 
 ## How it shows
 

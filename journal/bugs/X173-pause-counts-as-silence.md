@@ -2,7 +2,7 @@
 
 ## Who found it
 
-Known before this round. A model tester wrote its script.
+It was already known. A model tester wrote its script.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Who found it
 
-It was known before this round, from [reading-images.md](../reading-images.md).
+It was already known, from [reading-images.md](../reading-images.md).
 
 ## How it shows
 

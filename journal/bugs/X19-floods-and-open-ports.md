@@ -2,7 +2,7 @@
 
 ## Who found it
 
-It was known before this round, from the manual.
+It was already known, from the manual.
 
 ## How it shows
 

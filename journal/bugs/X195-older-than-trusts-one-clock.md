@@ -2,7 +2,7 @@
 
 ## Who found it
 
-A lead from before this round, which a model tester of the operator's tools reproduced.
+An earlier lead, which a model tester of the operator's tools reproduced.
 
 ## How it showed
 

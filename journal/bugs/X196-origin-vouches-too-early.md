@@ -2,7 +2,7 @@
 
 ## Who found it
 
-A lead from before this round. A model tester of the operator's tools reproduced its first part, and the second was only followed in the code.
+An earlier lead. A model tester of the operator's tools reproduced its first part, and the second was only followed in the code.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Who found it
 
-It was known before this round, from [job-processes.md](../job-processes.md) and [sources.md](../sources.md).
+It was already known, from [job-processes.md](../job-processes.md) and [sources.md](../sources.md).
 
 ## How it shows
 

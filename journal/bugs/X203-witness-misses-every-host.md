@@ -2,7 +2,7 @@
 
 ## Who found it
 
-A lead from before this round, which a model followed in the code and showed in a test.
+An earlier lead, which a model followed in the code and showed in a test.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Who found it
 
-The history check, with `-harsh -seed 31`, before this round.
+The history check, with `-harsh -seed 31`, in earlier testing.
 
 ## How it showed
 

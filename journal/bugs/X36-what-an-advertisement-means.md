@@ -2,7 +2,7 @@
 
 ## Who found it
 
-Known before this round.
+It was already known.
 
 ## The doubt
 
@@ -11,7 +11,7 @@ No check showed that a plan's pieces are durable when advertised.
 
 ## Why no promise is broken
 
-The brief asks that a piece be verified and durable before it is advertised. Answering a request is no advertisement, and the receiver
+The requirements ask that a piece be verified and durable before it is advertised. Answering a request is no advertisement, and the receiver
 checks the hash itself. A host that is asked for an evicted piece refuses, and the asker forgets the advertisement and goes on, which costs
 a round trip. Every `Have` comes from the cache's list of synced pieces, whatever they hold.
 

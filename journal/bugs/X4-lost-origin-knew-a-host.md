@@ -2,7 +2,7 @@
 
 ## Who found it
 
-Known before this round.
+It was already known.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Who found it
 
-A model, in an earlier round.
+A model, in earlier testing.
 
 ## How it showed
 

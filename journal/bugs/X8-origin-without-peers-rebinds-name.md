@@ -2,7 +2,7 @@
 
 ## Who found it
 
-Known before this round. The simulation's seed 11235 found it.
+It was already known. The simulation's seed 11235 found it.
 
 ## How it showed
 

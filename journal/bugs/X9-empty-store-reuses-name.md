@@ -2,7 +2,7 @@
 
 ## Who found it
 
-A model, in an earlier round. See [doubt.md](../doubt.md).
+A model, in earlier testing. See [doubt.md](../doubt.md).
 
 ## How it shows
 

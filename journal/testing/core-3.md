@@ -35,7 +35,7 @@ The earlier checker, unchanged, found none in seeds 11001 and 11002 either, with
 | 8. Memory and descriptors | Nodes stayed within 84 MiB of their 128, and origins within 93. Descriptors were back within 12 of the start after 12 s | Growth over more than three minutes |
 
 With a cache file deleted at each power loss, the checker reported all four. Its other new checks were not tried against a planted fault.
-The record does not cover the brief's scale, the origins' load in a storm, prefetch, upgrades, keys or monitoring.
+The record does not cover the target scale, the origins' load in a storm, prefetch, upgrades, keys or monitoring.
 
 ## What else held
 

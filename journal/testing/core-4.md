@@ -39,7 +39,7 @@ The earlier checker, unchanged, passed seed 12001, with 189,990 reads and 76 fau
 | 7. Names and tags | Every attach, 1,048 of them by tag | Which image a warned attach gets |
 | 8. Memory and descriptors | Nothing | All of it |
 
-The record does not cover the brief's scale, the origins' load in a storm, prefetch, upgrades, keys or monitoring either.
+The record does not cover the target scale, the origins' load in a storm, prefetch, upgrades, keys or monitoring either.
 
 The checker reported each of five planted faults: a flipped bit, a write that was acknowledged and never made, a tag moved behind
 its back, a cache file deleted at a power loss, and a device that ignores most flushes.

@@ -44,7 +44,7 @@ the verdict and this table. The runs were shorter than planned.
 | 7. Names and tags | Every attach, and the reuse of removed names | Which image a warned attach of a tag gets |
 | 8. Flat memory and descriptors | Nothing | All of it |
 
-Nor do the records cover the brief's scale (800 guests, 400 hosts, 30 GB), the origins' load in a storm, prefetch, upgrades, keys or monitoring.
+Nor do the records cover the target scale (800 guests, 400 hosts, 30 GB), the origins' load in a storm, prefetch, upgrades, keys or monitoring.
 
 ## Leads
 

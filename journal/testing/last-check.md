@@ -38,5 +38,5 @@ In that run `gc` exited 1 three times, on a store that the test had damaged. Bot
 | 7. Names and tags | Every attach, and the reuse of removed names | Which image a warned attach of a tag gets |
 | 8. Flat memory and descriptors | Nothing | All of it |
 
-Nor do they cover the brief's scale (800 guests, 400 hosts, 30 GB), the origins' load in a storm, prefetch, speed, upgrades, keys or
+Nor do they cover the target scale (800 guests, 400 hosts, 30 GB), the origins' load in a storm, prefetch, speed, upgrades, keys or
 monitoring. No run aimed at the triggers of N760 to N763, and there was no time to read the code for new ways to break it.

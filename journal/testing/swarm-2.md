@@ -33,7 +33,7 @@ All break promise 4: the first three its 2 s, and N863 "adds nothing to its own 
 | A publish during reads at 4.7 and 4.3 MB/s a guest | 4 | 1.81 and 1.89 s |
 | 120 hosts behind origins of 8 Mb/s, in racks of 4, 10 and 40 | 4 | 1.06, 1.16 and 1.40 copies |
 
-Not judged: power loss under overlays and stores, vhost-user-blk, what a peer can ask for, falling quiet, memory (8), and the brief's scale.
+Not judged: power loss under overlays and stores, vhost-user-blk, what a peer can ask for, falling quiet, memory (8), and the target scale.
 
 ## Leads
 

@@ -40,4 +40,4 @@ failed read (4), kept images (6), names and tags (7), the cache's size, and cras
   memory passed even when every piece took the disk's path. Repeat it on an origin with a slow disk of its own.
 - Not tried: placement that starves on a full link; a guess that blocks its lane; `passStraggler`'s extra traffic; and a paused only origin,
   for which promise 4 sets no limit. Nor was `declinesRelaying` beside a doubted origin, on real hosts with full links.
-- Not tried: N600 with both origins up at the brief's size, and N601 on a card of 1 Gb/s or more or with a fair queue.
+- Not tried: N600 with both origins up at the target size, and N601 on a card of 1 Gb/s or more or with a fair queue.

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# X113, promise 6 and the brief: a bootable image can be read while an origin is up. A piece of rc1 has rotted on the only origin.
+# X113, promise 6: a bootable image can be read while an origin is up. A piece of rc1 has rotted on the only origin.
 # A plain publish of rc2, which shares it, says "bootable" and dies. rc2's name is spent, and its reads fail after --read-patience, here 5 s.
 # Cause: Upload.Finish (internal/upload/stages.go) binds the name before the origins have read the pieces that it reuses.
 # CONTROL=1 damages nothing.

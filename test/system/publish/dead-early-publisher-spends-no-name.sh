@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# X113, promise 6 and the brief: a bootable image can be read while an origin is up. An --early publisher dies in mid-upload.
+# X113, promise 6: a bootable image can be read while an origin is up. An --early publisher dies in mid-upload.
 # A disk that was attached meanwhile fails its reads after --read-patience, here 5 s, and a rebuilt source cannot have the name.
 # Cause: startEarly (internal/upload/early.go) binds the name for good when the origins have only the index.
 # CONTROL=1 lets the publisher live.
