@@ -11,7 +11,7 @@ images:
     newTag: "0.7.0"
 
 configMapGenerator:
-  # Any flag of `swarmboot node` can be given here as its variable.
+  # Any flag of `swarmboot node` can be given here as its variable, except --memory, which is the pod's request in swarmboot.yaml.
   - name: node
     literals:
       - SWARMBOOT_ORIGINS=origin1:7400,origin2:7400

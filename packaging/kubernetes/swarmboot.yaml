@@ -39,10 +39,12 @@ spec:
           image: swarmboot
           command: [swarmboot, node]
           envFrom: [configMapRef: {name: node}]
+          # The node's budget is its request, so it takes only the memory that the scheduler has left for it.
+          env: [{name: SWARMBOOT_MEMORY, valueFrom: {resourceFieldRef: {resource: requests.memory}}}]
           securityContext: {privileged: true}
           # A read waits for the node on every host that it passes, so the node needs a weight against the guests, and no limit.
           resources:
-            requests: {cpu: "1", memory: 256Mi}
+            requests: {cpu: "1", memory: 2Gi}
           readinessProbe:
             exec: {command: [swarmboot, status]}
             timeoutSeconds: 5
