@@ -9,7 +9,8 @@ For each part of the system, this page lists the designs that were chosen, and t
 gives a loser's code. The entries also weigh options that were never committed. [bugs/](bugs) has a file for each bug that was known
 or found after 0.3.0, named by its ID. The testers who found them are models.
 
-Entries name releases by commit or by order:
+*The judge* is a measuring program from outside the project, which runs storms and checks every byte. *The target farm* has 400 hosts, 800
+guests and an image of 30 GB. Entries name releases by commit or by order:
 
 | Version | Commit | Also called |
 |---|---|---|

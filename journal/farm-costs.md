@@ -54,7 +54,7 @@ nothing else, with switches in one build; three runs each. Waking an idle core c
 
 One announced call wakes the monitor, so A pays in full only with the last row. That row is unsafe: `RWF_NOWAIT` may still start read-ahead, and a call that
 hangs unannounced stops the collector, and so the whole process. ([Later](inlets.md#an-origins-processor-time) it was kept for pages that are known to be cached.) A host's own time fell by about 3%, which is within the noise.
-At 400 hosts on separate machines, single runs gave 3.3 to 4.0 CPU-s a GB, against 6.2 and 6.4 for de13a33. Before this round they gave 3.5 and 4.4, so the gain is
+At 400 hosts on separate machines, single runs gave 3.3 to 4.0 CPU-s a GB, against 6.2 and 6.4 for de13a33. Before these changes they gave 3.5 and 4.4, so the gain is
 not shown there.
 
 An origin with a damaged store now sends a wrong piece before it knows. That host complains and prefers the other origin for a minute, and the

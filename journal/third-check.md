@@ -96,7 +96,7 @@ given it an old disk.
 
 ## After the last fixes
 
-These ran on the product's code of 859cb02, with cores of their own. A reviewer who had written neither checked the changes to the tests.
+These ran on the product's code of 859cb02, with cores of their own. A model that had written neither checked the changes to the tests.
 
 | Run | Result | Slowest read with a deadline |
 |---|---|---|
@@ -105,11 +105,11 @@ These ran on the product's code of 859cb02, with cores of their own. A reviewer 
 | The same, after de56fbf | Passed | 0.46 s |
 
 **A lie passed for a leak.** The lying build flips one bit of a piece that it may serve. If a `commit` had made that piece, the check found a guest's write in wrong bytes. The liar now also changes the
-write's marks, but only in bytes that hash to the name asked for, and the check itself is unchanged. The reviewer's scripted case in `lying_test.go` failed three times of three before and passed three after,
+write's marks, but only in bytes that hash to the name asked for, and the check itself is unchanged. That model's scripted case in `lying_test.go` failed three times of three before and passed three after,
 and two leaks planted in a lying host were each still caught. That is the evidence: a passing random run may have had no such lie.
 
 **The harsh run's rule for memory had become looser.** It compared an idle minimum with a loaded quartile, and so missed whatever is freed when the load stops. The medians are compared again. In the run above the
-origin's were 188, 65, 73 and 93 MB, and it rested at 50. So **`-harsh` still failed on promise 8**, by 93 MB against 86, until the changes below. The reviewer also found the
+origin's were 188, 65, 73 and 93 MB, and it rested at 50. So **`-harsh` still failed on promise 8**, by 93 MB against 86, until the changes below. That model also found the
 count of descriptors slightly looser, in what the overlay's own test bounds.
 
 ## The origin's memory, and a new disk that fills

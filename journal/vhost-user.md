@@ -81,7 +81,7 @@ None of this could be measured under KVM, where a guest should be quick enough t
 | **vhost-user-blk** | 1.51 (1.32-1.56) | 1.30 (1.22-1.39) | 0.71 |
 | That, polling for 300 µs | 1.64 (1.44-2.12) | 1.47 (1.39-1.50) | 1.85 |
 
-That missed the aim of 1.25 by 0.16 s, which [a later round](#between-the-kick-and-the-answer) made up. Five more runs, on three cores of a busy machine, gave NBD 1.28 (1.20-1.41) and vhost-user-blk 1.25 (1.18-1.35).
+That missed the aim of 1.25 by 0.16 s, which [later work](#between-the-kick-and-the-answer) made up. Five more runs, on three cores of a busy machine, gave NBD 1.28 (1.20-1.41) and vhost-user-blk 1.25 (1.18-1.35).
 Their floor, a boot whose every request is a read of one sector, was 1.14 (1.10-1.19): that much is 13,000 round trips of wake-ups and the stand-in's own
 lateness. The rest is moving 700 MB, which the stand-in copies a second time, as a real guest does not. In a profile of the node, 28% was
 being switched to, 16% copying, 9% telling prefetch of each read, 8% writes and 7% signalling the guest. Walking the rings was about 3%.

@@ -41,6 +41,21 @@ alone, and four of them turned out to be close to the first reader's. So this is
 Each guess had at least one right file, but only one task in five was right in every file. The guide gained a row for task 1, file names
 for tasks 2 and 3, and the commands' names for task 4. Nobody has tried those mends on a fresh task, and none of the changes was made.
 
+## A third reader
+
+Another model chose five tasks before it had opened the guide or the code, and then guessed from the guide alone.
+
+| Task | Guess | Outcome |
+|---|---|---|
+| 1. Have NBD's cache command prefetch | `disk/nbd/commands.go` | Right |
+| 2. Change the order in which a host's cache evicts | `swarm/cache/room.go` | **Misled** within the right package. That file only gives space up to guests. `segment.go` chooses what goes |
+| 3. Add an attribute to a pod's volume | `kube/attributes.go` | Right |
+| 4. Change how long a read waits before it asks a second source | `swarm/sched/hedge.go` | Right |
+| 5. Add a rule by which old images expire | `origin/catalog/retention.go`, `cli/gc.go` | Right. The rule also passes through `origin/originclient/collect.go`, to which the guide's row for a call of the API leads |
+
+The package was right in five of five, and the file in four. The row for the cache now names both files. Tasks 1 and 4 resemble earlier
+readers' tasks, for which the guide had been mended. The guesses were checked by finding the code, and none of the changes was made.
+
 ## Small bugs
 
 Each fix has a test that failed before it.
