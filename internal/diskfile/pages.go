@@ -136,11 +136,12 @@ func (p *pages) dropFailed(s span, reply func()) {
 type dropper struct {
 	process *exec.Cmd
 	notices io.Writer
-	done    io.Reader // gives a byte for each notice
+	done    io.Reader // gives a byte once it has its name, and one for each notice
 }
 
 const dropperName = "drop-pages"
 
+// startDropper returns once the process has its name. Until then [pages.dropperWaitsForWriter] would take it for one that is out of sight.
 func startDropper(device *os.File) (_ *dropper, err error) {
 	d := &dropper{process: exec.CommandContext(context.Background(), "/proc/self/exe")}
 	d.process.Args, d.process.Env, d.process.ExtraFiles = []string{dropperName}, []string{"GOMAXPROCS=1"}, []*os.File{device}
@@ -153,6 +154,9 @@ func startDropper(device *os.File) (_ *dropper, err error) {
 		return nil, err
 	}
 	if err := d.process.Start(); err != nil {
+		return nil, err
+	}
+	if err := d.pass(nil); err != nil {
 		return nil, err
 	}
 	return d, nil
@@ -177,10 +181,10 @@ func init() {
 	}
 	takeName(dropperName)
 	for notice := bytesOf(new(dropNotice)); ; {
+		_, _ = os.Stdout.Write(notice[:1]) // the next read shows that the server has gone
 		if _, err := io.ReadFull(os.Stdin, notice); err != nil {
 			syscall.Exit(0)
 		}
 		_, _ = syscall.Write(firstDescriptor(0), notice) // it fails only once the file has gone
-		_, _ = os.Stdout.Write(notice[:1])               // the next read shows that the server has gone
 	}
 }

@@ -2,12 +2,14 @@ package diskfile
 
 import (
 	"io"
+	"os"
 	"os/exec"
 	"testing"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"swarmboot/internal/platform/process"
 	"swarmboot/test/must"
 )
 
@@ -42,5 +44,16 @@ func TestOnlyAReadOfThePagesThatAreBeingDroppedExplainsTheDroppersWait(t *testin
 		if p.dropperWaitsForWriter(func(s span) bool { explains = w.reads(s); return explains }) && explains || explains != c.explains {
 			t.Errorf("whether %+v explains it is %v", c.read, explains)
 		}
+	}
+}
+
+// N4000: a dropper that was slow to start passed for another process, so the writer was answered before the drop.
+func TestADropperHasItsNameOnceItIsStarted(t *testing.T) {
+	device := must.Get(os.OpenFile(os.DevNull, os.O_WRONLY, 0))
+	defer device.Close()
+	d := must.Get(startDropper(device))
+	defer func() { _, _ = d.process.Process.Kill(), d.process.Wait() }()
+	if name := must.Get(process.Stat(d.process.Process.Pid)).Comm; name != dropperName {
+		t.Errorf("it is called %s", name)
 	}
 }
