@@ -69,6 +69,25 @@ func TestAContributorOnlyAddsImagesUnderItsPrefix(t *testing.T) {
 	})
 }
 
+// An upload is checked under one name, and a changed client can ask to bind it to another.
+func TestAContributorBindsItsCheckedUploadToNoNameOutsideItsPrefix(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r, ctx := newRig(t, 1), t.Context()
+		job := r.team(keys.Contributor, "failed-")
+		record := must.Get(job.publish(ctx, "failed-1", tinyImage))
+		lease := job.Upload(r.origins[0].addr, "upload")
+		defer must.Get(lease.Take(ctx)).Close()
+		must.Pass(t, lease.Ready(ctx, record, originapi.Sound))
+		origins, _, err := job.Meet(ctx, 1)
+		must.Pass(t, err)
+		record.Name = "rc2"
+		_, err = origins.Bind(ctx, "upload", catalog.Binding{Record: record})
+		wantError(t, err, originapi.ErrRefused)
+		record.Name = "failed-2"
+		must.Get(origins.Bind(ctx, "upload", catalog.Binding{Record: record}))
+	})
+}
+
 func TestOriginsFinishAContributorsPublishThatBrokeOff(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, 1)
