@@ -21,11 +21,15 @@ import (
 type backupCommand struct {
 	Store string `placeholder:"DIR" help:"The store to copy. Its origin may be running (default: the store that origin would use)."`
 	Out   string `required:"" placeholder:"DIR" bucket:"" help:"The folder to make, which must not exist, or s3://BUCKET/PREFIX. The AWS_ variables give a bucket's server and credentials."`
+	// Reuse makes a backup cost only what is new. It is off because backups that share a file are damaged together. Set it for frequent
+	// backups on one file system. See journal/backups.md.
 	Reuse string `placeholder:"DIR" help:"An earlier backup on the same file system. What it already has is hard-linked and not copied, and either backup can be deleted alone."`
 	Key   string `placeholder:"FILE" help:"Any key of the farm, with which to ask the members what the copy must have. A lone origin's store needs none (default: the key that origin would use)."`
 
 	Bucket bucketFlags `embed:""`
 
+	// Unconfirmed copies a store while no majority answers. It is off because a lagging origin's copy would pass for a current one.
+	// Turn it on while all members are stopped. See journal/backups.md.
 	Unconfirmed bool `env:"-" config:"table" help:"Copy the store as it is, without asking the farm, as when all members are stopped. The copy may then lack changes."`
 }
 

@@ -13,6 +13,8 @@ import (
 type detachCommand struct {
 	VM string `arg:"" name:"vm" help:"The VM's name."`
 	dataFlag
+	// Force frees a disk whose guest hangs, or cannot be seen from the node. It is off because a running guest then loses its disk.
+	// Give it once you know that the guest has ended, or may be cut off. See journal/unsure-clients.md.
 	Force   bool `help:"Detach even if a process is using the disk, or may be."`
 	Keep    bool `xor:"fate" help:"Keep the disk, and print a read-only URI from which to copy it."`
 	Discard bool `xor:"fate" help:"Delete the disk even if it was kept."`

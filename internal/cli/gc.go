@@ -21,13 +21,15 @@ import (
 )
 
 type gcCommand struct {
-	KeepLast   *int          `placeholder:"N" help:"First remove all images but the newest N releases, the newest N commits, and those with a VM, a tag or a recent tag."`
-	OlderThan  config.Age    `placeholder:"AGE" help:"First remove the images that were published longer ago than this, such as 30d. Those that --keep-last keeps stay, and it is 1 unless you give it."`
-	KeepTagged int           `default:"3" placeholder:"N" help:"With --keep-last or --older-than: also keep the last N images that each tag pointed at before, to roll back to (default: ${default})."`
-	Grace      time.Duration `default:"168h" placeholder:"DURATION" help:"How long a removed image stays in the trash after a host or an origin has restarted, in case that hid a disk on it. 0 frees it now (default: ${default})."`
-	Prefix     *string       `placeholder:"TEXT" help:"Apply --keep-last and --older-than only to the names that start with this."`
-	DryRun     bool          `help:"Say what would happen, and change nothing."`
-	Farm       farmFlags     `embed:""`
+	KeepLast   *int       `placeholder:"N" help:"First remove all images but the newest N releases, the newest N commits, and those with a VM, a tag or a recent tag."`
+	OlderThan  config.Age `placeholder:"AGE" help:"First remove the images that were published longer ago than this, such as 30d. Those that --keep-last keeps stay, and it is 1 unless you give it."`
+	KeepTagged int        `default:"3" placeholder:"N" help:"With --keep-last or --older-than: also keep the last N images that each tag pointed at before, to roll back to (default: ${default})."`
+	// A Grace of 0 frees space at once. It is not the default because a restart can hide a disk, whose image would then go. Give it once
+	// every host with a disk has been up since that restart. See journal/one-log.md.
+	Grace  time.Duration `default:"168h" placeholder:"DURATION" help:"How long a removed image stays in the trash after a host or an origin has restarted, in case that hid a disk on it. 0 frees it now (default: ${default})."`
+	Prefix *string       `placeholder:"TEXT" help:"Apply --keep-last and --older-than only to the names that start with this."`
+	DryRun bool          `help:"Say what would happen, and change nothing."`
+	Farm   farmFlags     `embed:""`
 }
 
 // Validate is called by the parser.

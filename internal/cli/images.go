@@ -21,6 +21,8 @@ import (
 )
 
 type imagesCommand struct {
+	// Check finds rot that a listing cannot. It is off because every origin then reads its whole store. Turn it on before you replace
+	// an origin or its disk. See journal/keeping-images.md.
 	Check  bool      `config:"table" help:"Have every origin read all of its images, and exit 0 only if any one origin, or its disk, can safely be replaced."`
 	Label  []string  `env:"-" config:"table" sep:"none" placeholder:"KEY[=VALUE]" help:"List only the images with this label. If it is given several times, all must match."`
 	Prefix string    `env:"-" config:"table" placeholder:"TEXT" help:"List only the names that start with this."`

@@ -14,13 +14,17 @@ import (
 )
 
 type keygenCommand struct {
-	Out     string    `required:"" placeholder:"KEYFILE" help:"The file to write. It must not exist."`
-	From    string    `placeholder:"KEYFILE" help:"Start from this key instead of making a new farm."`
-	Role    keys.Role `placeholder:"ROLE" help:"Issue a key for one role only: node, origin, publisher, contributor or reader. Needs --from."`
-	Prefix  string    `env:"SWARMBOOT_KEY_PREFIX" config:"table" placeholder:"TEXT" help:"With --role reader, contributor or publisher: the key can only use images and tags whose names start with this."`
-	Label   string    `env:"SWARMBOOT_KEY_LABEL" config:"table" placeholder:"TEXT" help:"With --role: say whose key it is. Origins log this with each change that the key makes, and revoke takes it."`
-	Expires expiry    `env:"SWARMBOOT_KEY_EXPIRES" config:"table" placeholder:"WHEN" help:"With --role: the key stops working after this long, such as 90d or 12h, or at a time, such as 2030-01-31 or 2030-01-31T18:00:00Z."`
-	Trust   []string  `placeholder:"KEYFILE" help:"Also trust the farm of this key, while keys are rotated."`
+	Out  string    `required:"" placeholder:"KEYFILE" help:"The file to write. It must not exist."`
+	From string    `placeholder:"KEYFILE" help:"Start from this key instead of making a new farm."`
+	Role keys.Role `placeholder:"ROLE" help:"Issue a key for one role only: node, origin, publisher, contributor or reader. Needs --from."`
+	// Prefix keeps teams from each other's images. It is off because only the operator knows the teams. Set it for every key that one
+	// team holds. See journal/teams.md.
+	Prefix string `env:"SWARMBOOT_KEY_PREFIX" config:"table" placeholder:"TEXT" help:"With --role reader, contributor or publisher: the key can only use images and tags whose names start with this."`
+	Label  string `env:"SWARMBOOT_KEY_LABEL" config:"table" placeholder:"TEXT" help:"With --role: say whose key it is. Origins log this with each change that the key makes, and revoke takes it."`
+	// Expires bounds the harm of a leak that nobody notices. It is off because a key that is not renewed in time stops its holder.
+	// Set it for people and pipelines. See journal/revocation.md.
+	Expires expiry   `env:"SWARMBOOT_KEY_EXPIRES" config:"table" placeholder:"WHEN" help:"With --role: the key stops working after this long, such as 90d or 12h, or at a time, such as 2030-01-31 or 2030-01-31T18:00:00Z."`
+	Trust   []string `placeholder:"KEYFILE" help:"Also trust the farm of this key, while keys are rotated."`
 }
 
 // expiry is a flag's moment in the future.

@@ -61,6 +61,8 @@ type nodeCommand struct {
 	Ephemeral        bool          `help:"Declare that this host's disks die with it, so that the farm forgets it by itself."`
 	EphemeralSilence time.Duration `default:"15m" placeholder:"DURATION" help:"How long the origins wait for an ephemeral host. Then gc may free its disks' images, even if it is only cut off (default: ${default})."`
 
+	// Pprof and CPUProfile show where the node's time and memory go. They are off because profiling costs time, and the address asks
+	// for no key. Set them while you measure. See journal/farm-costs.md.
 	Pprof      string `hidden:"" placeholder:"IP:PORT" help:"Serve Go's profiles on this address."`
 	CPUProfile string `hidden:"" name:"cpu-profile" placeholder:"DIR" help:"Write CPU and allocation profiles into this folder at exit."`
 }

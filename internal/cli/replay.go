@@ -21,7 +21,9 @@ type replayCommand struct {
 	Depth      int           `default:"1" help:"Reads in flight."`
 	ThinkScale float64       `default:"1" help:"Multiply think times by this (0.0417 for the recorded boots)."`
 	Patience   time.Duration `default:"1m" help:"How long to try to reconnect."`
-	PowerLoss  bool          `help:"Forgive losing unflushed writes when the connection breaks."`
+	// PowerLoss lets a replay go on through a power cut. It is off because a node that only restarts must lose no write. Turn it on
+	// if the test cuts the host's power. See journal/lab.md.
+	PowerLoss bool `help:"Forgive losing unflushed writes when the connection breaks."`
 }
 
 func (c *replayCommand) Validate() error {

@@ -12,7 +12,9 @@ import (
 )
 
 type revokeCommand struct {
-	Label string    `arg:"" optional:"" help:"The label that keygen gave the key. For a key with none, unlabelled-ROLE, as in unlabelled-publisher."`
+	Label string `arg:"" optional:"" help:"The label that keygen gave the key. For a key with none, unlabelled-ROLE, as in unlabelled-publisher."`
+	// Force revokes a key that the farm depends on, or that has never called. It is off because the first stops the farm, and the second
+	// is usually a mistyped label, which leaves the leaked key working. Give it once you have checked the label. See journal/revocation.md.
 	Force bool      `env:"-" config:"table" help:"Revoke it although origins, witnesses or most hosts use it, or although no such key has ever called."`
 	List  bool      `env:"-" help:"List the revoked labels instead. Any key can."`
 	Farm  farmFlags `embed:""`

@@ -55,9 +55,9 @@ func parseAttributes(attributes map[string]string, readOnly bool) (a nodeapi.Att
 			_, err = catalog.ParseRef(value)
 		case "size":
 			a.Size, err = parseSize("size", value, readOnly)
-		case "overlayLimit":
+		case "overlayLimit": // as attach --overlay-limit; see journal/full-host.md
 			a.OverlayLimit, err = parseSize("overlay-limit", value, readOnly)
-		case "staleOK":
+		case "staleOK": // as attach --stale-ok; see journal/confirmed-names.md
 			a.StaleOK, err = strconv.ParseBool(value)
 		case "wait":
 			var wait time.Duration

@@ -26,7 +26,9 @@ import (
 )
 
 var (
-	seed  = flag.Uint64("seed", 0, "what decides the faults and the guests' requests (default: random)")
+	seed = flag.Uint64("seed", 0, "what decides the faults and the guests' requests (default: random)")
+	// These two find slow leaks, and what only long faults or large images show. They are off because each takes many minutes.
+	// Turn them on before a release, and after a change to the use of memory. See journal/history-check-gaps.md.
 	soak  = flag.Duration("soak", 0, "go on for this long, and check that memory and descriptors stay flat")
 	harsh = flag.Bool("harsh", false, "add faults of 75 s, and an image of 22 GB that greedy guests keep reading (about 10 minutes)")
 	logs  = flag.String("logs", "", "keep the daemons' logs in this folder")

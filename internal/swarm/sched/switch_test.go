@@ -13,6 +13,8 @@ import (
 	"swarmboot/test/must"
 )
 
+// This proves that each scenario needs its rule. It is off because it builds the package once for each rule. Turn it on after changing
+// a rule or a scenario, as CI's lane lint does. See journal/scheduler.md.
 var switchOff = flag.Bool("switch-off", false, "build the scheduler once without each rule, and check that its scenario fails")
 
 // ruleSwitch matches a scenario's "off" comment and its name.
