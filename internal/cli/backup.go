@@ -119,6 +119,18 @@ func printBackup(e *env, done offline.BackedUp, asJSON any) error {
 	})
 }
 
+// defaultToOriginsStore fills in a --store that was left out.
+func defaultToOriginsStore(line *kong.Context, store *string) error {
+	if *store != "" {
+		return nil
+	}
+	origin, err := originSettings(line)
+	if err == nil {
+		*store = origin.Store
+	}
+	return err
+}
+
 // originSettings returns those that an origin would have here, so that a command beside it follows its table in the config file.
 func originSettings(line *kong.Context) (*originCommand, error) {
 	asOrigin, _, err := parse(append([]string{"origin"}, asArguments(map[string]string{"config": configPath(line)})...))

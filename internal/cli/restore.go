@@ -35,12 +35,8 @@ func (c *restoreCommand) Run(e *env, line *kong.Context) error {
 			}
 		})
 	}
-	if c.Store == "" {
-		origin, err := originSettings(line)
-		if err != nil {
-			return err
-		}
-		c.Store = origin.Store
+	if err := defaultToOriginsStore(line, &c.Store); err != nil {
+		return err
 	}
 	done, err := offsite.Restore(e.ctx, folder, c.ID, c.Store)
 	if err != nil {

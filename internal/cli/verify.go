@@ -32,12 +32,8 @@ type damagedImage struct {
 }
 
 func (c *verifyCommand) Run(e *env, line *kong.Context) error {
-	if c.Store == "" {
-		origin, err := originSettings(line)
-		if err != nil {
-			return err
-		}
-		c.Store = origin.Store
+	if err := defaultToOriginsStore(line, &c.Store); err != nil {
+		return err
 	}
 	if err := store.CheckExists(vfs.OS, c.Store); err != nil {
 		return err

@@ -13,6 +13,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"swarmboot/internal/platform/vfs"
 )
 
 // mounted is a file with the descriptors that its servers inherit.
@@ -141,10 +143,7 @@ func (f File) mount() (mounted, error) {
 	return mounted{f, os.NewFile(uintptr(device), "/dev/fuse"), table, attributes, point}, nil
 }
 
-func newTable() (*os.File, error) {
-	table, err := unix.MemfdCreate("table", unix.MFD_CLOEXEC)
-	return os.NewFile(uintptr(table), "table"), os.NewSyscallError("memfd_create", err)
-}
+func newTable() (*os.File, error) { return vfs.MemoryFile("table") }
 
 // The kernel's number for the notice that resend gives, and the bit that it then sets in each request's ID.
 const notifyResend, resent = 7, 1 << 63

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"os/exec"
 	"strings"
 	"syscall"
@@ -14,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"swarmboot/internal/platform/retry"
+	"swarmboot/internal/platform/vfs"
 )
 
 const (
@@ -72,11 +72,10 @@ func checkAlive(m *monitor) error {
 
 // try runs the script once, and ends whatever that has left in its process group.
 func try(ctx context.Context, script string, environment []string) (output string, _ error) {
-	fd, err := unix.MemfdCreate(prefix+"ready", unix.MFD_CLOEXEC) // a pipe would stay open in a process that the script leaves
+	log, err := vfs.MemoryFile(prefix + "ready") // a pipe would stay open in a process that the script leaves
 	if err != nil {
-		return "", os.NewSyscallError("memfd_create", err)
+		return "", err
 	}
-	log := os.NewFile(uintptr(fd), "output")
 	defer log.Close()
 	cmd := exec.CommandContext(ctx, "/bin/sh", "-c", script)
 	cmd.Env, cmd.Stdout, cmd.Stderr = environment, log, log

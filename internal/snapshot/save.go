@@ -13,7 +13,7 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"golang.org/x/sys/unix"
+	"swarmboot/internal/platform/vfs"
 )
 
 // Save makes a snapshot's parts from a job's guest, and then ends that guest.
@@ -38,11 +38,11 @@ type Save struct {
 func (s *Save) Escort() (*Escort, error) {
 	s.parts = map[string]*os.File{}
 	for _, name := range []string{MemoryPart, StatePart, DescriptionPart} {
-		fd, err := unix.MemfdCreate(prefix+name, unix.MFD_CLOEXEC)
+		file, err := vfs.MemoryFile(prefix + name)
 		if err != nil {
-			return nil, os.NewSyscallError("memfd_create", err)
+			return nil, err
 		}
-		s.parts[name] = os.NewFile(uintptr(fd), name)
+		s.parts[name] = file
 	}
 	return &Escort{driver: s, disks: s.Disks}, nil
 }

@@ -8,10 +8,9 @@ import (
 	"os"
 	"slices"
 
-	"golang.org/x/sys/unix"
-
 	"swarmboot/internal/disk/sharefs"
 	"swarmboot/internal/node/nodeapi"
+	"swarmboot/internal/platform/vfs"
 )
 
 // This file has systemd hold a share between two runs of the node.
@@ -36,11 +35,11 @@ func (sh *share) store(needed bool) {
 		return
 	}
 	if fresh {
-		fd, err := unix.MemfdCreate("share's note", unix.MFD_CLOEXEC)
+		file, err := vfs.MemoryFile("share's note")
 		if err != nil {
 			return
 		}
-		sh.note = os.NewFile(uintptr(fd), "note")
+		sh.note = file
 	}
 	n := note{Version: noteVersion, UID: sh.key.uid}
 	for _, u := range sh.users {
