@@ -22,7 +22,7 @@ type replayCommand struct {
 	ThinkScale float64       `default:"1" help:"Multiply think times by this (0.0417 for the recorded boots)."`
 	Patience   time.Duration `default:"1m" help:"How long to try to reconnect."`
 	// PowerLoss lets a replay go on through a power cut. It is off because a node that only restarts must lose no write. Turn it on
-	// if the test cuts the host's power. See journal/lab.md.
+	// if the test cuts the host's power. See journal/overlay.md.
 	PowerLoss bool `help:"Forgive losing unflushed writes when the connection breaks."`
 }
 
