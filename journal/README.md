@@ -404,10 +404,11 @@ current figures. [testing/](testing) has the other testers' reports, with the le
 | [testing/flushes](testing/flushes.md) | The WAL under power losses on three file systems, larger folios for it, and three wrong answers of a mapped `--file`, one still open. |
 | [testing/reads-and-detours](testing/reads-and-detours.md) | Three faults of the scheduler, all fixed, and what held under cuts and in a rolling upgrade. |
 | [testing/testers-fixes](testing/testers-fixes.md) | A way around the rule on background jobs of a builder, and why a copy must pin the store. |
-| [testing/chance](testing/chance.md) | Two races in the set-ups of new tests, one of which shows that an index page can overtake its pieces. |
+| [testing/chance-first-uploads](testing/chance-first-uploads.md) | Two races in the set-ups of new tests, one of which shows that an index page can overtake its pieces. |
 | [testing/snapshots](testing/snapshots.md) | Nine faults of snapshots and shared files, all fixed, and what held under kills. |
 | [testing/buckets](testing/buckets.md) | A bad backup that was called checked, three ways to bury a good one, and why plain http needs a checksum. |
 | [testing/pods](testing/pods.md) | A host's user could give a pod another image, and one pod's lock stopped all others. Disks held through restarts of the host. |
 | [testing/teams](testing/teams.md) | An early publish that heard another team's hashes, a standalone resume that hung, six more faults, and what a prefix costs. |
 | [testing/speed](testing/speed.md) | Rot on one origin could make a publisher read its source twice. The changes for speed held under kills, rot and the race detector. |
 | [testing/chance](testing/chance.md) | The new tests held on crowded cores and in a PID namespace. A lookup had begun to wait for an origin's hung device. |
+| [testing/second-reading-0.7.0](testing/second-reading-0.7.0.md) | The last small fixes held on a farm, but one let a write be answered early. A check of teams had no test, and little code was needless. |

@@ -49,4 +49,5 @@ This is N3722, which `keys/team-commits-beside-anothers-slice` shows. It stays o
 | Let the command show the base's root, and admit every page below that | The root's bytes can be guessed by one who knows the guarded digest and the other rows, such as those of a public kernel in a part |
 | Refuse the slice | It can be published before the base, and an honest image can be a leaf of another's |
 | Show every kept leaf | Each commit would read its base's whole index, where it now reads the leaves that changed |
+| After the refusal, commit the whole disk as data | Its pieces would be cut anew, and give another digest. A repeat of that commit would then be told that its name is taken |
 | Have the origin name the refused leaves, and the node open those for the command | It is safe, and would be the fix. It needs a new reply from origins, a new request to nodes, and a second pass of the commit |
