@@ -1,6 +1,7 @@
 // Package formats checks that this version opens what every earlier one stored.
 // Each folder in testdata was written by the release that it is named after, and is never changed. The script write adds them.
-// The folders 1 and 2 are from builds on the way to 0.1.0 and 0.2.0.
+// The folders 1 and 2 are from builds on the way to 0.1.0 and 0.2.0, and those of 0.7.0 are from the day of its release.
+// 0.6.0-extras has what the script has learnt to store since it wrote 0.6.0.
 package formats
 
 import (
@@ -27,6 +28,7 @@ import (
 	"swarmboot/internal/platform/keys"
 	"swarmboot/internal/platform/vfs"
 	"swarmboot/test/must"
+	"swarmboot/test/snapshot"
 )
 
 // copyOf returns a copy of a fixture, in a folder whose path is short enough for sockets.
@@ -36,6 +38,10 @@ func copyOf(t *testing.T, fixture string) string {
 	must.Do(os.CopyFS(dir, os.DirFS(filepath.Join("testdata", fixture))))
 	for _, old := range must.Get(filepath.Glob(filepath.Join(dir, "node/vms/*/overlay/stamp *"))) {
 		adoptStamp(t, filepath.Dir(old))
+	}
+	if stamp, err := os.ReadFile(filepath.Join(dir, "store-stamp")); err == nil { // or an origin would take the store for a backup
+		must.Do(os.Mkdir(filepath.Join(dir, "store", string(stamp)), 0o700))
+		must.Do(snapshot.Disguise(filepath.Join(dir, "store")))
 	}
 	return dir
 }
