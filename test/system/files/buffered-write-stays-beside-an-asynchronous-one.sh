@@ -6,14 +6,14 @@
 farm $A; origin A; pub rc1; node 1
 . "$LIB/file.bash"
 python3 - <<'END'; code=$?
-import ctypes, mmap, os, platform, random, struct, time
+import ctypes, errno, mmap, os, platform, random, struct, time
 WORKERS, SECTORS = 6, 48
 file, direct = os.open("fs.raw", os.O_RDWR), os.open("fs.raw", os.O_RDWR | os.O_DIRECT)
 setup, submit, wait = {"x86_64": (206, 209, 208), "aarch64": (0, 2, 4)}[platform.machine()]
 os.pwrite(file, bytes(SECTORS * 512), 0)
 pages, undone, end = mmap.mmap(file, SECTORS * 512), mmap.mmap(-1, 1), time.time() + 60
 def work(own):
-    libc, queue, sector = ctypes.CDLL(None), ctypes.c_ulong(), mmap.mmap(-1, 512)
+    libc, queue, sector = ctypes.CDLL(None, use_errno=True), ctypes.c_ulong(), mmap.mmap(-1, 512)
     address, want = ctypes.addressof(ctypes.c_char.from_buffer(sector)), dict.fromkeys(own, bytes(512))
     libc.syscall(setup, 1, ctypes.byref(queue))
     while time.time() < end and not undone[0]:
@@ -28,7 +28,8 @@ def work(own):
             else:
                 request = ctypes.c_char_p(struct.pack("16xHHIQQQ16x", 1, 0, direct, address, 512, at))
                 assert libc.syscall(submit, queue, 1, ctypes.byref(request)) == 1
-                assert libc.syscall(wait, queue, 1, 1, ctypes.create_string_buffer(32), None) == 1
+                while libc.syscall(wait, queue, 1, 1, ctypes.create_string_buffer(32), None) != 1:
+                    assert ctypes.get_errno() == errno.EINTR, ctypes.get_errno()  # a pause of the process interrupts the wait
 for n in range(WORKERS):
     if not os.fork(): work(range(n * 512, SECTORS * 512, WORKERS * 512)); os._exit(0)
 failed = [os.wait()[1] for _ in range(WORKERS)]
