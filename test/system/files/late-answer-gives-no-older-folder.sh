@@ -7,7 +7,7 @@ farm $A; origin A; pub rc1; node 1
 stop 1; cp -a n1/vms/vm .; node 1
 exec 3<>fs.raw 4<fs.raw; echo -n mine >&3 && sync fs.raw || broken write
 stop 1
-old=$(file_server); holder=$(($(ps -o ppid= -p "$old"))); pause $holder; kill -9 "$old"
+old=$(file_server); holder=$(($(ps -o ppid= -p "$old"))); kill -STOP $holder; kill -9 "$old"
 await 60 sh -c "! ps -Lo stat= -p $old | grep -v Z" || broken "the server stays"
 rm -r n1/vms/vm; mv vm n1/vms; node 1 3>&- 4<&-
 if [ "$CONTROL" = 0 ]; then

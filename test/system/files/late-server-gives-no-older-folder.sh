@@ -6,7 +6,7 @@ farm $A; origin A; pub rc1; node 1
 . "$LIB/file.bash"
 stop 1; cp -a n1/vms/vm .; node 1
 connected() { "$SB" vms --data n1 --json | jq -e ".[0].clients == $1"; }
-kill_server() { local old; old=$(file_server); holder=$(($(ps -o ppid= -p "$old"))); pause $holder; kill -9 "$old"; await 60 sh -c "! ps -Lo stat= -p $old | grep -v Z"; }
+kill_server() { local old; old=$(file_server); holder=$(($(ps -o ppid= -p "$old"))); kill -STOP $holder; kill -9 "$old"; await 60 sh -c "! ps -Lo stat= -p $old | grep -v Z"; }
 for first in node server; do # the node that stops last knows of no guest
 	exec 3<>fs.raw 4<fs.raw; echo -n mine >&3 && sync fs.raw || wrong "a new guest cannot write"
 	if [ $first = node ]; then stop 1; kill_server; else kill_server; await 60 connected 0; stop 1; fi

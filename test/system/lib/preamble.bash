@@ -30,13 +30,16 @@ at_rest() { grep -qs '^State:.Z' "/proc/$1/status" || ! grep -qsE '^(State:.[RD]
 
 # The ID of a process that has ended may by now be another test's. So this kill, [-SIGNAL] [--] ID..., takes any process or group
 # outside the sandbox for one that has ended. All those inside descend from the script's parent, which adopts orphans.
+# STOP returns once it has taken effect, since a process's other threads run on until one of them has had a processor for the signal.
 kill() {
   local signal=-TERM id code=0
   [[ $1 != -* || $1 == -- ]] || { signal=$1; shift; }
   [[ ${1:-} != -- ]] || shift
   for id in "${@:-}"; do in_sandbox "${id#-}" && builtin kill "$signal" -- "$id" || code=1; done
+  [ "$signal $code" != "-STOP 0" ] || for id; do POLL=.01 wait_for halted "$id"; done
   return $code
 }
+halted() { ! grep -qs '^State:.[RS]' /proc/"$1"/task/*/status; }
 in_sandbox() {
   local stat parent=$1
   while read -r stat 2>/dev/null <"/proc/${parent:-0}/stat"; do
