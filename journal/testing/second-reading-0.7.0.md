@@ -20,10 +20,10 @@ The product was right. `TestAContributorBindsItsCheckedUploadToNoNameOutsideItsP
 | Trial | Result |
 |---|---|
 | A farm of 0.6.0 with a written disk, upgraded one member at a time | An image with parts was refused while an origin was old, and then to the old node. The disk kept its write |
-| Buffered writes, direct writes and stores to one `--file`, through three kills each of the node, the file's server and an origin, and three runs of `gc` | The cache and the disk agreed after each of 1,301 rounds. The commit had the same bytes |
+| Buffered writes, direct writes and stores to one `--file`, through three kills each of the node, the file's server and an origin, and three runs of `gc` | The cache and the disk agreed after each of 1,301 rounds, and of 1,098 with the fix of N4000. The commit had the same bytes |
 | `rm`, `gc`, `backup`, and a restore of both origins from that backup | A new host got the part, and the commit exported whole |
 | `cp -a`, `tar --xattrs`, `getcap` and Python's `copy2` on a shared file, which claims to have capabilities (N3734) | All exited 0, and the two copies were equal to the part |
-| Every piece zeroed on one of two origins (N3741) | A job got its part, and a plain image read right. In one of two runs, `gc` came before the repair, and deleted nothing |
+| The packs of one of two origins zeroed (N3741) | A job got its part, and a plain image read right. The origin mended itself. In an earlier run with one pack zeroed, `gc` came before the repair, and deleted nothing |
 
 N3680, N3730 to N3732, N3735 and N3740 were only read.
 
