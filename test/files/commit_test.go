@@ -13,6 +13,7 @@ import (
 	"swarmboot/internal/diskfile"
 	"swarmboot/internal/lab/rig"
 	"swarmboot/internal/lab/rigtest"
+	"swarmboot/internal/node/clients"
 	"swarmboot/internal/platform/process"
 	"swarmboot/test/must"
 )
@@ -44,10 +45,15 @@ func TestCommitRefusesADiskWhoseFileEndedUnderItsWriter(t *testing.T) {
 	}
 }
 
+// N3870: the disk also looks unused while the next server has yet to connect, and a kill then leaves the file without one.
 func TestCommitTakesADiskWhoseFileFailedNoWriter(t *testing.T) {
 	h := newHost(t)
 	guest := h.writingGuest()
 	h.replaceServer()
+	server := h.server()
+	h.until("the node knows the server", func() bool {
+		return slices.ContainsFunc(h.look().Processes, func(c clients.Client) bool { return c.PID == server.PID })
+	})
 	must.Pass(t, guest.Close())
 	h.awaitUnused()
 	h.killBoth()
