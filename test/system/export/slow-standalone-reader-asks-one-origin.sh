@@ -4,15 +4,16 @@
 # Timed.
 # Runs alone.
 . "${LIB:?}/preamble.bash"
-ip link set lo mtu 1500 || broken network
+. "$LIB/far.bash" # for the reader, so that the origins' calls to each other take nothing of its link
+A=10.0.0.1:7400 B=10.0.0.1:7401 C=10.0.0.1:7402
 farm "$A" "$B" "$C"; origin A; origin B; origin C; SIZE=16M pub rc1
-rate=1mbit; [ "$CONTROL" = 1 ] && rate=100mbit
-tc qdisc add dev lo root tbf rate $rate burst 16kb latency 100ms || broken tc
+rate=600kbit; [ "$CONTROL" = 1 ] && rate=100mbit
+tc qdisc add dev near root tbf rate $rate burst 16kb latency 100ms || broken tc
 reads=(); for at in 1 9 3 12 5 14 7 10 2 15 6 11; do reads+=(-c "read ${at}M 4k"); done
-# boot CACHE ORIGINS sets ms to the median time of a read.
+# boot CACHE ORIGINS sets ms to the mean time of a read.
 boot() {
-  XDG_CACHE_HOME=$W/$1 "$SB" run rc1 --standalone --origins "$2" -- qemu-io -r -f raw '{uri}' "${reads[@]}" &>run.log || broken run
-  ms=$(awk '/ops\/sec/ { print int(1000 / $(NF - 1)) }' run.log | sort -n | sed -n 6p); }
+  XDG_CACHE_HOME=$W/$1 "${THERE[@]}" "$SB" run rc1 --standalone --origins "$2" -- qemu-io -r -f raw '{uri}' "${reads[@]}" &>run.log || broken run
+  ms=$(awk '/ops\/sec/ { sum += 1000 / $(NF - 1); n++ } END { print int(sum / n) }' run.log); }
 boot one "$A"; one=$ms
 boot three "$A,$B,$C"
 told="a read took $ms ms with three origins, and $one with one"
