@@ -9,7 +9,7 @@ SIZE=1M
 export SWARMBOOT_ORIGINS=$A,$B; PEERS=$A,$B,$V
 truncate -s 600M disk; mkdir fsB; mkfs.btrfs -q disk >said 2>&1 && mount -o loop,max_inline=0 disk fsB || broken btrfs; mkdir fsB/s; ln -s fsB/s sB
 origin A; origin B; witness; pub rc1 --tag latest; stop B
-head -c 60 sB/log.json >start; [ "$CONTROL" = 1 ] && printf X | dd of=sB/log.json conv=notrunc status=none; umount fsB
+head -c 60 sB/log.json >start; [ "$CONTROL" = 1 ] && printf X | dd of=sB/log.json conv=notrunc status=none; wait_for umount fsB
 [ "$CONTROL" = 1 ] || for at in $(grep -abo -F -f start disk | cut -d: -f1); do printf X | dd of=disk bs=1 seek="$at" conv=notrunc status=none; done
 mount -o loop disk fsB || broken mount
 "$SB" origin --listen $B --store sB --peers $PEERS 2>B.log &
