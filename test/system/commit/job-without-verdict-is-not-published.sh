@@ -14,7 +14,8 @@ node 1
 wait $job; code=$?
 [ $code = $((CONTROL ? 0 : 75)) ] || broken "the job exited $code"
 "$SB" inspect failed >/dev/null 2>&1 && wrong "a job that exited $code was published as a failure"
+# The first job's disk is kept if the node has taken over a second to return.
 # shellcheck disable=SC2016
-exits 3 run rc1 --vm vm --commit-on-failure failed -- sh -c 'qemu-io -f raw -c "write -P 2 0 4k" "$SWARMBOOT_URI"; exit 3'
+exits 3 run rc1 --vm vm --fresh --commit-on-failure failed -- sh -c 'qemu-io -f raw -c "write -P 2 0 4k" "$SWARMBOOT_URI"; exit 3'
 exits 0 inspect failed
 right "the name was left for the retry"
