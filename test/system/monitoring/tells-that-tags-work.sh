@@ -4,8 +4,9 @@
 . "${LIB:?}/preamble.bash"
 start() { witnessed $A $B; origin A; origin B; await 30 "$SB" images --check || broken check; pub rc1 --tag latest; }
 start; await 30 "$SB" images --check || broken check
-stop A B V; mv sB other; rm -r sA sV
-start; stop B; rm -r sB; mv other sB
+stop A B V; mv sB other; rm -r sA sV V.log
+start; wait_for grep -q 'msg=tagged' V.log # a witness whose log is still blank would give way to the stranger's
+stop B; rm -r sB; mv other sB
 # The first origin has met the stranger and no longer vouches for changes, and the stranger has found that it can give only names.
 judged() { "$SB" farm --json | python3 -c '
 import json, sys
