@@ -5,7 +5,7 @@
 # CONTROL=1 restores the backup at B, and starts A empty.
 . "${LIB:?}/preamble.bash"
 farm "$A" "$B"; origin A; origin B; node 1; pub a; await 20 "$SB" images --check || broken "the first check"
-snapshot sB backup
+kill -STOP "${PID[B]}"; snapshot sB backup || broken snapshot; kill -CONT "${PID[B]}" # or a file that B renames would fail the copy
 node 2; uri=$("$SB" attach a --vm v --data n2) && qemu-io -f raw -c "write -q -P 7 0 4k" "$uri" && "$SB" detach v --keep --data n2 &>/dev/null || broken "keeping a disk"
 stop 2 A B; rm -r sA sB
 if [ "$CONTROL" = 1 ]; then cp -a backup sB; else cp -a backup sA; fi
