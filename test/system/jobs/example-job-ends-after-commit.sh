@@ -3,7 +3,8 @@
 # No fault. On an image that an earlier job of the example committed, the guest skips the test and never powers off, so the job waits for its limit of 30 minutes.
 # Cause: examples/cloud-init/boot gives cloud-localds no meta-data, so every seed has the same instance-id, and cloud-init has already run for that.
 # With CONTROL=1 the second job boots the first image again. Needs the disk of test/linuxguest/build-disk, and the examples in $EXAMPLES (default: ../../../examples).
-# Its two boots take 50 to 80 s.
+# Its two boots take 50 to 80 s. The second misses its 90 s if the emulator gets a third of a core, as beside the builds of earlier releases.
+# Runs alone.
 . "${LIB:?}/preamble.bash"
 MEMORY=256MiB
 name_origins $A; origin A; SIZE=8M pub base
