@@ -17,8 +17,8 @@ import (
 	"swarmboot/internal/swarm/grid"
 )
 
+// Hosts measure their links only in their first seconds, and only while they have processors to spare. So no other farm may start beside this one (N3901).
 func TestASlowHostGivesUpItsShareAndRemembersThat(t *testing.T) {
-	t.Parallel()
 	rigtest.NeedRoot(t)
 	f := newFarm(t, "gen:64MiB", rig.Config{Hosts: 5, Namespaces: true, HostMbit: 600,
 		Network: shape.Network{Links: []shape.Link{{Mbit: 10, Target: "host0"}}}})
