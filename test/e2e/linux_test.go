@@ -19,6 +19,9 @@ import (
 	"swarmboot/test/must"
 )
 
+// kernelOptions keeps a guest from cmpxchg16b. QEMU 7.2 may leave garbage in the flags after it, and an interrupt just then is fatal (N3900).
+const kernelOptions = "console=ttyS0 quiet panic=-1 no_timer_check clearcpuid=cx16"
+
 // linux is a real guest under QEMU's emulation, with a shell on its serial port.
 type linux struct {
 	*qemu
@@ -32,7 +35,7 @@ func (o operator) startLinux(release qemuRelease, deviceOptions string, sockets 
 	args := []string{
 		"-smp", "2", "-m", "192M,slots=1,maxmem=1G", "-object", "memory-backend-memfd,id=ram,size=192M,share=on", "-machine", "memory-backend=ram",
 		"-kernel", files + "/vmlinuz", "-initrd", files + "/initrd", "-serial", "unix:" + o.path("console"), "-no-reboot",
-		"-append", "console=ttyS0 quiet panic=-1 no_timer_check memhp_default_state=online_movable",
+		"-append", kernelOptions + " memhp_default_state=online_movable",
 	}
 	for i, socket := range sockets {
 		args = append(args, "-chardev", fmt.Sprintf("socket,id=disk%d,path=%s,reconnect=1", i, socket), "-device", fmt.Sprint("vhost-user-blk-pci,chardev=disk", i, deviceOptions))

@@ -20,7 +20,7 @@ func linuxJob(t *testing.T, line string) []string {
 			case $said in ready*) echo "$line; echo verdict \$?; sync; poweroff -f";; verdict*) echo "$said" >verdict;; esac
 		done <console | "$@" >console && grep -q 'verdict 0' verdict`
 	return []string{"sh", "-c", script, "sh", line, qemuSystem, "-nodefaults", "-display", "none", "-m", "192M", "-serial", "stdio", "-no-reboot",
-		"-kernel", files + "/vmlinuz", "-initrd", files + "/initrd", "-append", "console=ttyS0 quiet panic=-1 no_timer_check"}
+		"-kernel", files + "/vmlinuz", "-initrd", files + "/initrd", "-append", kernelOptions}
 }
 
 func TestAGuestThatFailsIsResumedWithAllItsDisks(t *testing.T) {

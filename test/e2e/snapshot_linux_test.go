@@ -28,7 +28,7 @@ func (o operator) startResumable(release qemuRelease, name string, command ...st
 	defer listener.Close()
 	cmd := o.command(o.t.Context(), "")
 	cmd.Args = append(append(cmd.Args, command...), "--", string(release), "-M", "q35", "-smp", "2", "-m", "256", "-nodefaults", "-display", "none", "-no-reboot",
-		"-kernel", "{part:kernel}", "-initrd", "{part:initrd}", "-append", "console=ttyS0 quiet panic=-1 no_timer_check tsc_early_khz=2600000 tsc=unstable",
+		"-kernel", "{part:kernel}", "-initrd", "{part:initrd}", "-append", kernelOptions+" tsc_early_khz=2600000 tsc=unstable",
 		"-serial", "unix:"+o.path(name), "-drive", "{drive}")
 	g := resumable{&linux{qemu: &qemu{t: o.t}}, make(chan error, 1)}
 	go func() {

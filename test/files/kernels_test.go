@@ -34,6 +34,7 @@ poweroff -f
 // It leaves out those whose names begin with TestHere, which need more of this machine.
 //
 // The emulated machine's clock counts its own instructions. So no time limit in it depends on how crowded this machine is.
+// Its kernel does without cmpxchg16b, which QEMU 7.2 gets wrong (N3900).
 func TestUnderDebiansKernels(t *testing.T) {
 	slow.Test(t)
 	kernels := filepath.Join(must.Get(os.UserCacheDir()), "swarmboot-kernels")
@@ -70,7 +71,8 @@ func TestUnderDebiansKernels(t *testing.T) {
 			tool(t, "", "env", "OUT="+initrd, "sh", "-ec", pack, filepath.Join(kernels, "busybox"), root, filepath.Join(kernel, "modules"))
 			said, err := exec.CommandContext(t.Context(), "qemu-system-x86_64", "-accel", "tcg", "-icount", "shift=0,sleep=off", "-rtc", "clock=vm",
 				"-m", "1G", "-nodefaults", "-display", "none", "-serial", "stdio", "-no-reboot",
-				"-kernel", filepath.Join(kernel, "vmlinuz"), "-initrd", initrd, "-append", "console=ttyS0 quiet panic=-1 no_timer_check mitigations=off").CombinedOutput()
+				"-kernel", filepath.Join(kernel, "vmlinuz"), "-initrd", initrd,
+				"-append", "console=ttyS0 quiet panic=-1 no_timer_check mitigations=off clearcpuid=cx16").CombinedOutput()
 			console := strings.ReplaceAll(string(said), "\r", "")
 			t.Log(console)
 			for _, want := range []string{"Linux " + series + ".", "--- PASS", "the tests exited with 0\n"} {

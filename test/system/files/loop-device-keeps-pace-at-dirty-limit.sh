@@ -41,7 +41,7 @@ find . | cpio --quiet -o -H newc >../initrd
 { cd .. && mkfs.ext4 -q device 4G >/dev/null; } || exit 2
 limit=200M; [ "$CONTROL" != 1 ] || limit=max
 timeout 90 qemu-system-x86_64 -accel tcg -smp 2 -m 3G -nodefaults -display none -serial stdio -no-reboot -kernel "$guest/vmlinuz" -initrd initrd \
-	-append "console=ttyS0 quiet panic=-1 no_timer_check LIMIT=$limit" -drive file=device,format=raw,if=virtio,cache=unsafe </dev/null >console 2>&1
+	-append "console=ttyS0 quiet panic=-1 no_timer_check clearcpuid=cx16 LIMIT=$limit" -drive file=device,format=raw,if=virtio,cache=unsafe </dev/null >console 2>&1
 read -r _ moved throttled _ < <(grep ^RESULT console) || { tail console; exit 2; }
 if [ "$moved" -lt 1000 ] && [ "$throttled" -gt 0 ]; then wrong "the disk took $moved KiB in 10 s; throttled threads of the node: $throttled"; fi
 right "the disk took $moved KiB in 10 s"
