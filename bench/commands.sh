@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
 # Usage: commands.sh [HOSTS [SIZE]]
-# Times each of a farm's everyday commands, with two origins, HOSTS idle nodes (default 400) and an image of SIZE (default 30GB).
+# Times each of a farm's everyday commands, with two origins, a witness, HOSTS idle nodes (default 400) and an image of SIZE (default 30GB).
 # Images come straight from the generator, and the origins share the first one's files, so it needs room for three quarters of SIZE.
 # Needs jq, curl, fio, openssl, socat and 50 MB of memory a host.
 # shellcheck source=bench/lib.sh
 source "$(dirname "$0")/lib.sh"
 
 hosts=${1:-400} size=${2:-30GB}
-origins=127.0.77.1:27400,127.0.77.2:27400
+origins=127.0.77.1:27400,127.0.77.2:27400 witness=127.0.77.4:27400
 export SWARMBOOT_KEY=$dir/key SWARMBOOT_ORIGINS=$origins SWARMBOOT_TO=$origins SWARMBOOT_DATA=$dir/0
 export SWARMBOOT_MONITOR=off SWARMBOOT_LOG_LEVEL=error SSL_CERT_FILE=$dir/cert
 
@@ -30,10 +30,11 @@ joined() { test "$("$BIN" status --json --data "$dir/$1" | jq .members)" = "$hos
 "$BIN" keygen --out "$dir/key" &>/dev/null
 measure 1 "the generator alone" count
 bytes=$(<"$dir/bytes")
-measure 1 "publish --store, first release" release 1 --store "$dir/store1"
+measure 1 "publish --store, first release" release 1 --store "$dir/store1" --origins none
 cp -al "$dir/store1" "$dir/store2"
+"$BIN" witness --store "$dir/witness" --listen $witness --peers $origins,$witness &
 for i in 1 2; do
-	"$BIN" origin --store "$dir/store$i" --listen "127.0.77.$i:27400" --peers $origins &
+	"$BIN" origin --store "$dir/store$i" --listen "127.0.77.$i:27400" --peers $origins,$witness &
 	second=$!
 done
 for ((i = 0; i < hosts; i++)); do
