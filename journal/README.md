@@ -355,7 +355,7 @@ current figures. [testing/](testing) has the other testers' reports, with the le
 | [where-the-time-goes](where-the-time-goes.md) | A next release of 30 GB on 400 hosts at 0.6.0, by phase and by machine, beside the limit. Half of the wait is the publish, and the tail is stolen processors. |
 | [where-the-time-goes-2](where-the-time-goes-2.md) | After the work on publishing, a next release is quicker on one machine, but not on 400 hosts, where the publisher's reading decides it. |
 | [where-the-time-goes-3](where-the-time-goes-3.md) | On five racks with both builds in turn, reads are level, and the origins' disks decide the publish. |
-| [machines-0.7.0](machines-0.7.0.md) | 0.7.0 on separate machines: 400 hosts in turn with 0.6.0, a part of the large farm, and 1,000 nodes with failures. | Yes. |
+| [machines-0.7.0](machines-0.7.0.md) | 0.7.0 on separate machines: 400 hosts in turn with 0.6.0, a part of the large farm, and 1,000 nodes with failures. |
 | [earlier-figures](earlier-figures.md) | What 0.2.0 to 0.4.0 measured, beside libtorrent and the first working version. |
 | [release-0.6.0](release-0.6.0.md) | What the fixes of 0.6.0 cost. |
 | [release-0.7.0](release-0.7.0.md) | What the changes of 0.7.0 cost a storm. |
