@@ -71,9 +71,9 @@ Plain streams drew up to 790 and 876 MB/s from the origins.
 - **The target of 30 s is missed,** and a real 80 GB file would add its reading. So no larger part was run.
 - The year of releases shows nowhere: the name was bound 0.8 to 1.1 s after the file had been read, as on the empty store above. The three sites ended within 2.3 s of each other in the last run.
 - The last hosts are the densest, and are no slower than from a local disk by more than 4.5 s. They are not the empty or the far ones.
-- The publish follows the origins' stolen time, and not the publisher's. It sent 77 to 123 MB/s, with nothing full. So the origins' answers pace it, and more batches under way might hide that. This was not tried.
+- The publish follows the origins' stolen time, and not the publisher's. It sent 77 to 123 MB/s, with nothing full. So the origins pace it, as [they did with no hosts](reading-beside-sending.md#the-answer-from-three-machines).
 - **Hosts fetched next to nothing during the publish,** since a host whose own guests are busy takes nothing of an upload. On a busy farm that is nearly every host. Each then fetched about 260 MB while its new guests booted.
-  Letting such a host take the release's likely pieces slowly is the other thing to try.
+  Letting such a host take the release's likely pieces slowly is the next thing to try.
 
 ## 1,000 nodes, while a tenth of them and an origin die
 
