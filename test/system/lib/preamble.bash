@@ -32,10 +32,12 @@ at_rest() { grep -qs '^State:.Z' "/proc/$1/status" || ! grep -qsE '^(State:.[RD]
 # outside the sandbox for one that has ended. All those inside descend from the script's parent, which adopts orphans.
 # STOP returns once it has taken effect, since a process's other threads run on until one of them has had a processor for the signal.
 kill() {
-  local signal=-TERM id code=0
+  local signal=-TERM id code=0 own=()
   [[ $1 != -* || $1 == -- ]] || { signal=$1; shift; }
   [[ ${1:-} != -- ]] || shift
-  for id in "${@:-}"; do in_sandbox "${id#-}" && builtin kill "$signal" -- "$id" || code=1; done
+  # All are traced before the first signal, since the trail of a process breaks if its parent ends meanwhile.
+  for id in "${@:-}"; do in_sandbox "${id#-}" && own+=("$id") || code=1; done
+  for id in "${own[@]}"; do builtin kill "$signal" -- "$id" || code=1; done
   [ "$signal $code" != "-STOP 0" ] || for id; do POLL=.01 wait_for halted "$id"; done
   return $code
 }
