@@ -11,7 +11,7 @@ old=$(file_server); holder=$(($(ps -o ppid= -p "$old"))); kill -STOP $holder; ki
 await 60 sh -c "! ps -Lo stat= -p $old | grep -v Z" || broken "the server stays"
 rm -r n1/vms/vm; mv vm n1/vms; node 1 3>&- 4<&-
 if [ "$CONTROL" = 0 ]; then
-	mv n1/control.sock n1/hidden.sock # the question waits, as it would for a busy node
+	: >mute; mv mute n1/control.sock # The question waits, as it would for a busy node. A missing socket would be made again.
 	kill -CONT $holder
 	await 60 sh -c "ls n1/vms/vm/clients | grep -w \$(pgrep --ns $$ --nslist net -f '^swarmboot serve-files')" || broken "the new server does not dial"
 	SIG=KILL stop 1
