@@ -10,6 +10,6 @@ dd if=sA/state.json iflag=direct bs=4k status=none | grep -q XXXX || broken "the
 [ "$CONTROL" = 1 ] && dd if=sA/state.json iflag=nocache count=0 status=none
 "$SB" verify --store sA && wrong "verify passed"
 "$SB" images --check; exits 0 verify --store sA
-stop A; umount fs && mount -o loop img fs || broken remount; origin A
+stop A; wait_for umount fs && mount -o loop img fs || broken remount; origin A
 await 20 sh -c '"$0" tags | grep latest' "$SB" && right "the tag is there"
 wrong "after a reboot the tag is gone"

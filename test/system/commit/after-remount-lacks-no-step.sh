@@ -17,7 +17,7 @@ head -c 1M /dev/urandom >payload
 wait_for test -e wrote
 [ "$CONTROL" = 1 ] || crash fs
 SIG=KILL stop 1
-[ "$CONTROL" = 1 ] || { umount fs && mount -o loop device fs; } || exit 2
+[ "$CONTROL" = 1 ] || { wait_for umount fs && mount -o loop device fs; } || exit 2
 node 1
 touch go
 wait $job || { [ "$CONTROL" != 1 ] || exit 2; right "the job failed: $(tail -n 1 job.log)"; }

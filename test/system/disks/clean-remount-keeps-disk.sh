@@ -13,7 +13,7 @@ echo 'write -f -P 7 0 64k' >&7; wait_for grep -q wrote guest.log
 echo flush >&7; wait_for grep -q 'qemu-io> qemu-io> ' guest.log
 sleep 2 # the node's own records follow within a second
 SIG=KILL stop 1 2>/dev/null
-[ $CONTROL = 1 ] || { umount fs && mount $disk fs; } || broken remount
+[ $CONTROL = 1 ] || { wait_for umount fs && mount $disk fs; } || broken remount
 node 1 7>&-; echo 'read -P 7 0 64k' >&7; await 20 grep -Eq 'read (65536|failed)' guest.log || broken "no answer"
 grep -q 'read 65536' guest.log && ! grep -q Pattern guest.log && right "the guest goes on"
 "$SB" vms --data n1; wrong "the guest has lost a whole disk: $(tail -n 2 guest.log)"

@@ -13,7 +13,7 @@ xfs_bmap "$segment" | tr -c '0-9\n' ' ' | tail -n +2 | while read -r _ first las
   from=$((first > 4096 ? first : 4096)) to=$((last < 6143 ? last : 6143))
   [ -z "$at" ] || [ $from -gt $to ] || echo $(((at + from - first) * 512)) $(((to - from + 1) * 512))
 done >extents
-umount fs && fallocate -l 320M fs-under/dev && mount -o loop fs-under/dev fs || broken remount
+wait_for umount fs && fallocate -l 320M fs-under/dev && mount -o loop fs-under/dev fs || broken remount
 while read -r at length; do fallocate -p -o "$at" -l "$length" fs-under/dev; done <extents
 fill fs-under
 ! dd if=copy of="$segment" bs=1M skip=2 seek=2 count=1 conv=notrunc,fdatasync 2>dd.log || broken "the write did not fail"
@@ -22,7 +22,7 @@ rm fs-under/filler
 damaged() { "$SB" status --data n1 --json | jq -e '.cache.damaged > 0'; }
 node 1 --cache-size 1GiB
 await 60 damaged && right "the node has dropped the lost pieces"
-stop 1; umount fs && mount -o loop fs-under/dev fs || broken remount
+stop 1; wait_for umount fs && mount -o loop fs-under/dev fs || broken remount
 node 1 --cache-size 1GiB
 await 15 damaged || broken "the device has lost nothing"
 wrong "the node kept pieces that a remount lost"

@@ -11,7 +11,7 @@ node 1
 if [ "$CONTROL" != 1 ]; then
 	stop 1
 	both=$(pgrep -f "(hold|serve)-files.*--data=$W/") # each would replace the other
-	{ kill -STOP $both && kill -9 $both && umount disk.raw; } || exit 2
+	{ kill -STOP $both && kill -9 $both && wait_for umount disk.raw; } || broken "ending the file"
 	node 1
 fi
 "$SB" detach v >/dev/null || exit 2

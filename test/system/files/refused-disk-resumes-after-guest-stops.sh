@@ -18,7 +18,7 @@ SIG=KILL stop 1
 # The file's server is paused over the remount, only to keep N1721 out of this.
 server=$(pgrep -f "serve-files.*--data=$W/")
 [ -z "$server" ] || kill -STOP $server
-umount fs && mount -o loop device fs; mounted=$?
+wait_for umount fs && mount -o loop device fs; mounted=$?
 [ -z "$server" ] || kill -CONT $server
 [ $mounted = 0 ] || exit 2
 node 1

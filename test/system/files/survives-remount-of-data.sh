@@ -16,7 +16,7 @@ stdbuf -oL qemu-io "$disk" <orders >guest.log 2>&1 &
 exec 8>orders
 echo 'write -P 7 0 4096' >&8; wait_for grep -q wrote guest.log
 stop 1
-{ umount fs && sleep 2 && mount -o loop device fs; } || exit 2
+{ wait_for umount fs && sleep 2 && mount -o loop device fs; } || exit 2
 node 1
 ! "$SB" vms | grep refused || exit 2
 echo 'write -P 8 4096 4096' >&8; wait_for grep -qE 'offset 4096|failed' guest.log

@@ -7,7 +7,7 @@ name_origins $A; origin A; pub base; node 1
 "$SB" attach base --vm v --file disk.raw >/dev/null && exec 7<>disk.raw && echo first >&7 && sync disk.raw || broken attach
 server=$(pgrep -f "serve-files.*--data=$W/") || broken "the file's server"
 stop 1; exec 7>&-
-[ "$CONTROL" = 1 ] || { umount --no-canonicalize "$W/disk.raw" || broken umount; await 10 ended "$server"; } # a fixed server may stay
+[ "$CONTROL" = 1 ] || { wait_for umount --no-canonicalize "$W/disk.raw"; await 10 ended "$server"; } # a fixed server may stay
 node 1; wait_for disk v '.clients == 0'
 [ "$CONTROL" = 0 ] || umount --no-canonicalize "$W/disk.raw" || broken umount
 code=75

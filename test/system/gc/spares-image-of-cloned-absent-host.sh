@@ -11,7 +11,7 @@ mkfs.ext4 -q fs.img && loop=$(loop_device fs.img) || broken "a loop device"
 up() { mount "$loop" fs || broken mount
   "$SB" node --listen "127.0.0.1:741$1" --memory 128MiB --no-keep-awake --read-patience 5s --background-rate 100kB 2>>n.log & PID[n]=$!
   await 15 "$SB" status || broken "the host"; }
-down() { stop n; umount fs || broken umount; }
+down() { stop n; wait_for umount fs; }
 up 0; sb attach rc1 --vm vm && uri=$("$SB" detach vm --keep) || broken attach; wait_for reported vm; down; cp --sparse=always fs.img original.img
 up "$CONTROL"; sb detach vm --discard && sb rm rc1 || broken rm
 [ "$CONTROL" = 1 ] || wait_for not spared rc1

@@ -8,7 +8,7 @@ truncate -s 700M disk.img; mkfs.ext4 -q disk.img && mkdir fs && LOOP=$(loop_devi
 up() { mount "$LOOP" fs || broken mount
   "$SB" node --listen "127.0.0.1:$((PORT + $1))" --memory 128MiB --read-patience 3s --background-rate 64KiB 2>>n.log & PID[n]=$!
   await 10 "$SB" status || broken node; }
-down() { stop n; umount fs || broken umount; }
+down() { stop n; wait_for umount fs; }
 up 5; "$SB" attach rc1 --vm job >/dev/null && uri=$("$SB" detach job --keep) || broken attach; wait_for reported job
 down; cp --sparse=always disk.img original.img
 
