@@ -9,7 +9,9 @@ behind_link() { # starts an origin behind a link of its own
     ip route add default via 10.61.$2.1; exec $SB origin --listen ${!1} --store s$1" 2>>$1.log & PID[$1]=$!; wait_for apart $!
   ip link add p$1 type veth peer name eth0 netns ${PID[$1]}; ip addr add 10.61.$2.1/24 dev p$1; ip link set p$1 up; await 10 listens ${!1} || broken $1; }
 origin B; behind_link A 1; behind_link C 2
-pub rc0; wait_for sb images --check; ip link set pA down; SIZE=16M pub rc1 --min-origins 2; sleep 2; ip link set pC down; node 1 "${slow[@]}"
+pub rc0; wait_for sb images --check; head -c 16M /dev/urandom >rc1.raw
+# C must be cut off within 5 s of A, which would otherwise lose its vote.
+ip link set pA down; pub rc1 --min-origins 2; wait_for test -e sC/images/rc1.json; ip link set pC down; node 1 "${slow[@]}"
 "$SB" attach rc1 --stale-ok --vm job >/dev/null 2>&1 && uri=$("$SB" detach job --keep) || broken attach; stop 1 B; rm -r sB; sleep 6
 ip link set pA up; sleep 2; exits 75 forget $B --origins $A
 ip link set pC up; farm $A $C; await 60 "$SB" forget $B || wrong "A and C are a majority, and cannot forget B"
