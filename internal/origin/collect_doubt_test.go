@@ -54,6 +54,7 @@ func TestGCKeepsALiveNameThatHasNoRecord(t *testing.T) {
 
 func TestAStoresGroupCanReadItsCatalogue(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
+		syscall.Umask(0o022) // the files follow it, and the test has this process to itself
 		r := rigOnRealDisks(t, 1)
 		r.publish("rc", tinyImage)
 		r.collect(originclient.Retention{}) // by then the folder is marked
