@@ -1,15 +1,15 @@
 # The lane `system`, held up on purpose
 
-A model read the scripts that are not timed, apart from `libvirt` and most of `sources`, and ran them on six cores for 90 minutes. Reading found two of the
-faults below, and planted delays found the others. None was the product's.
+A model read the scripts that are not timed, apart from `libvirt` and most of `sources`, and ran the lane on six cores for 90 minutes. Planted delays
+found most of the faults below. None was the product's.
 
 ## Runs
 
-A round is all 445 or so scripts that do not run alone, with 16 to 64 at once. Two rounds usually shared the six cores.
+A round is all 445 or so scripts that do not run alone, with 12 to 64 at once. Two rounds usually shared the six cores.
 
 | What was varied | Rounds | Scripts that failed |
 |---|---|---|
-| Nothing | 2, of which one had those that run alone too | None |
+| Nothing | 4. Two had those that run alone too, and one of these began with an empty build cache | None |
 | Single processes stopped for up to 0.5 or 1.5 s, 20 to 30 times a second | 2, and one of ten subjects | 3 |
 | A whole sandbox stopped for up to 2 or 3 s | 2 | 4 |
 | A build whose locks, renames, syncs and writes sleep for up to 0.3 s | 1, and 2 of those above | 1 |
@@ -40,7 +40,8 @@ A round is all 445 or so scripts that do not run alone, with 16 to 64 at once. T
 |---|---|
 | `jobs/cancel-reaches-qemu-and-waiting-script` | A stall of over a second, just as `run` passes a signal on, gives the command a second copy, as designed. It failed once, under stalls of up to 3 s |
 | `jobs/under-nohup-gets-its-terminal` | Its shell takes a planted stop for job control. It passed once processes with a terminal were spared |
-| `memory/crowded-host-stays-in-limit` | The node took 103 to 118 MiB of 128, in over 70 runs. Of those, 50 had `GOMAXPROCS=8` |
+| `memory/crowded-host-stays-in-limit` | The node took 103 to 118 MiB of 128, in over 80 runs. Of those, 60 had `GOMAXPROCS=8` |
 | `network/ipv4-hosts-reach-dual-stack-hosts` | The origin sent 100 to 102% of the image in 23 runs, and may send 109% |
 | `commit/killed-commit-shares-nothing` | Its commit had ended once, after a planted pause. Only three such runs in a row fail the lane |
+| `files/fails-readers-once-both-processes-die` | In one round, with no planted delay, no `drop-pages` started. The writer was probably killed before the server had its request. `stat --file-system` in place of `stat` made that worse. Here too it takes three such runs in a row |
 | Three scripts of `warming`, three of `network`, `log/distant-member-regains-vote` and `export/silent-origin-delays-no-reader` | They failed only while a node or the witness was stopped for nine tenths of the time. That this starvation is the whole cause is inferred |
