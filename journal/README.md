@@ -413,6 +413,7 @@ current figures. [testing/](testing) has the other testers' reports, with the le
 | [testing/chance](testing/chance.md) | The new tests held on crowded cores and in a PID namespace. A lookup had begun to wait for an origin's hung device. |
 | [testing/chance-scripts](testing/chance-scripts.md) | Planted delays found races in the scripts' own `kill` and in six set-ups, and none in the product. |
 | [testing/chance-farms](testing/chance-farms.md) | QEMU 7.2 can panic a sound guest, starved hosts never measure their links, and a starved node exceeds a small budget. |
+| [testing/chance-timed](testing/chance-timed.md) | How near each timed script comes to its limit, the worst reads of the open bugs, and two scripts that could fail by chance. |
 | [testing/manual-0.7.0](testing/manual-0.7.0.md) | Four commands of the manual failed as printed, and the node's pod requested too little memory. The check of an upgrade did not finish. |
 | [testing/second-reading-0.7.0](testing/second-reading-0.7.0.md) | The last small fixes held on a farm, but one let a write be answered early. A check of teams had no test, and little code was needless. |
 | [testing/promises-0.7.0](testing/promises-0.7.0.md) | An outside checker found no broken promise, in the new features either. The package's upgrade held under Linux guests, and nine clones panicked from a bug of QEMU 7.2. |
