@@ -35,4 +35,5 @@ Neither was kept, since neither was shown to cure the fault, and both change eve
 
 ## Test
 
-That test of `test/e2e`, beside enough busy loops. There is no script, since it shows in only some runs even then. The test is unchanged.
+That test of `test/e2e`, beside enough busy loops. It shows in only some runs even then. The test is unchanged.
+`test/system/memory/starved-node-stays-in-limit.sh` makes the same load beside 30 busy loops.
