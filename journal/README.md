@@ -411,6 +411,7 @@ current figures. [testing/](testing) has the other testers' reports, with the le
 | [testing/teams](testing/teams.md) | An early publish that heard another team's hashes, a standalone resume that hung, six more faults, and what a prefix costs. |
 | [testing/speed](testing/speed.md) | Rot on one origin could make a publisher read its source twice. The changes for speed held under kills, rot and the race detector. |
 | [testing/chance](testing/chance.md) | The new tests held on crowded cores and in a PID namespace. A lookup had begun to wait for an origin's hung device. |
+| [testing/chance-units](testing/chance-units.md) | The packages' tests held with yields and pauses planted in the runtime. One test of files killed a server before it had connected. |
 | [testing/chance-scripts](testing/chance-scripts.md) | Planted delays found races in the scripts' own `kill` and in six set-ups, and none in the product. |
 | [testing/chance-farms](testing/chance-farms.md) | QEMU 7.2 can panic a sound guest, starved hosts never measure their links, and a starved node exceeds a small budget. |
 | [testing/chance-timed](testing/chance-timed.md) | How near each timed script comes to its limit, the worst reads of the open bugs, and two scripts that could fail by chance. |
