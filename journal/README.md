@@ -356,7 +356,8 @@ current figures. [testing/](testing) has the other testers' reports, with the le
 | [where-the-time-goes-2](where-the-time-goes-2.md) | After the work on publishing, a next release is quicker on one machine, but not on 400 hosts, where the publisher's reading decides it. |
 | [where-the-time-goes-3](where-the-time-goes-3.md) | On five racks with both builds in turn, reads are level, and the origins' disks decide the publish. |
 | [machines-0.7.0](machines-0.7.0.md) | 0.7.0 on separate machines: 400 hosts in turn with 0.6.0, a part of the large farm, and 1,000 nodes with failures. |
-| [earlier-figures](earlier-figures.md) | What 0.2.0 to 0.4.0 measured, beside libtorrent and the first working version. |
+| [rivals-0.7.0](rivals-0.7.0.md) | Every storm, command and front end of 0.7.0 beside 0.6.0, dnbd3 and the first working version, and each target beside its figure. |
+| [earlier-figures](earlier-figures.md) | What builds from 0.2.0 until 0.7.0 measured, beside the rivals and the first working version. |
 | [release-0.6.0](release-0.6.0.md) | What the fixes of 0.6.0 cost. |
 | [release-0.7.0](release-0.7.0.md) | What the changes of 0.7.0 cost a storm. |
 | [release-0.5.0](release-0.5.0.md) | The upgrade from 0.4.0 under guests, the fixtures of a killed node, and the README's steps. |
