@@ -13,9 +13,10 @@ A model ran them for 90 minutes on 8 cores, with a lane's mounts and a PID names
 | The 39 new tests of `test/e2e` that boot no Linux and roll no upgrade | 6 passed |
 | The three tests of Linux guests' faults and clones, with stops, after N3900's fix | 9 passed |
 | `test/kubernetes` | 16 passed |
-| `test/faults` | 1 failed and 1 passed. After N3901's fix, 2 passed, and its test alone 60 times |
+| `test/faults` | 1 failed and 1 passed. After N3901's fix, 3 passed, and its test alone 60 times |
 | `internal/lab` and `rig` | 1 passed, and 4 under `-race` |
 | The package's build and check | 1 passed |
+| The whole lane `farms` at af18cd10, at first beside `test/faults` | 1 passed, in 18 minutes |
 
 ## The failures
 
