@@ -419,3 +419,4 @@ current figures. [testing/](testing) has the other testers' reports, with the le
 | [testing/manual-0.7.0](testing/manual-0.7.0.md) | Four commands of the manual failed as printed, and the node's pod requested too little memory. The check of an upgrade did not finish. |
 | [testing/second-reading-0.7.0](testing/second-reading-0.7.0.md) | The last small fixes held on a farm, but one let a write be answered early. A check of teams had no test, and little code was needless. |
 | [testing/promises-0.7.0](testing/promises-0.7.0.md) | An outside checker found no broken promise, in the new features either. The package's upgrade held under Linux guests, and nine clones panicked from a bug of QEMU 7.2. |
+| [testing/changed-tests-0.7.0](testing/changed-tests-0.7.0.md) | The changed tests are as strict as before. A known issue without a script would have failed CI. |
