@@ -1,6 +1,6 @@
 # 0.7.0 beside 0.6.0 and the rivals
 
-Three 32-core AMD VMs ran these, one after another. "Now" is 11f9706d in the storms, and 5a43535b in `fresh` and everything after it. dnbd3 is its commit 9332042, and the first version is 87ed383.
+Four 32-core AMD VMs ran these, one after another. "Now" is 11f9706d in the storms, and 5a43535b in `fresh` and everything after it. dnbd3 is its commit 9332042, and the first version is 87ed383.
 Each round ran 7247799c and dnbd3, and then today's build, the local disk and the first version. Cells have every timed run in its order, in seconds. No run read a wrong byte.
 
 ## The targets
@@ -9,8 +9,8 @@ Ratios are of medians, over 7247799c.
 
 | Case | Target | Measured | Verdict |
 |---|---|---|---|
-| `landing`, over dnbd3 | 0.5 | 0.52; by round 0.58, 0.51, 0.64 | Missed |
-| `landing`: until guests attach; the whole wait | 0.5; 0.7 | 0.69; 0.86 | Missed |
+| `landing`, over dnbd3 | 0.5 | 0.52, and 0.59 [on a calmer VM](#landing-again) | Missed |
+| `landing`: until guests attach; the whole wait | 0.5; 0.7 | 0.69; 0.86, and 0.65; 0.88 there | Missed |
 | `fresh`, the whole wait | 0.8 | 0.96 | Missed |
 | 16 GiB on disks of 1 GB/s: raw; overlay | 0.5 | 0.50; 0.53 | Just met; just missed |
 | The same when following the build, from its end | 0.25 | 0.11 | Met, but the build was slower |
@@ -28,7 +28,7 @@ The local disk alone takes 0.71 of 7247799c's whole wait in `landing`, and 0.43 
 ## The judge's storms
 
 One untimed storm came first on each of the first two VMs. `landing` had the first. Its host withheld 64, 68 and 0.3 CPU-s in the turns of 7247799c and dnbd3, and 12, 33 and 3 in ours.
-**So the first two rounds favour today's build,** and the third is the fairest. The other VMs lost at most 27 CPU-s in a turn.
+**So the first two rounds favour today's build,** and the third is the fairest. The second and third VMs lost at most 27 CPU-s in a turn.
 
 | Storm | System | Slowest boot | Median boot | Daemons' CPU-s | Worst read, ms |
 |---|---|---|---|---|---|
@@ -77,6 +77,18 @@ In `fresh`, the boots gain 5.1 s from fetching during the upload, and the upload
 
 For lack of time, the local disk ran `blind` and `steady` once and `paused` never, and the first version ran `paused` once and was not tried in `landing`, `fresh` or `steady`. dnbd3 did not run `fresh`, and cannot run `steady`.
 libtorrent was not run, since it took [twice dnbd3's time](earlier-figures.md#beside-other-systems).
+
+## Landing again
+
+The first VM's theft had flattered the headline, so `landing` ran again on a fourth VM, with 2305f033, after one untimed `private`. The performance page's picture shows these runs.
+
+| | Now | 7247799c | dnbd3 | Local |
+|---|---|---|---|---|
+| The whole wait | 9.47, 9.30, 9.80 | 12.94, 10.41, 10.74 | 16.28, 15.26, 16.17 | 7.78, 7.92, 8.06 |
+| Guests attach | 2.28, 2.54, 2.62 | 3.93, 3.87, 3.95 | 1.70, 1.57, 1.71 | |
+| The daemons' CPU-s | 123, 106, 118 | 176, 102, 108 | 297, 279, 296 | 83, 84, 87 |
+
+The host withheld 34, 1 and 3 CPU-s in the turns of 7247799c and dnbd3, and 1, 2 and 5 in ours. Here the local disk itself takes 0.49 of dnbd3's time, so half would need a publish of no time at all.
 
 ## 16 GiB on disks of 1 GB/s
 
