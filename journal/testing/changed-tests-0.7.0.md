@@ -1,13 +1,13 @@
 # A check of the tests that were changed for 0.7.0
 
-A model that wrote none of them read every commit after 11f9706d. It asked whether each changed test is as strict as before, whether it still shows its bug, and whether it has a new way to fail.
+A model that wrote none of them reviewed the commits after 11f9706d, up to ec86431a. It asked whether each changed test is as strict as before, whether it still shows its bug, and whether it has a new way to fail.
 It also tried the changes to the product on a farm.
 
 ## What broke
 
 e524b972 listed N3902 among the known issues without a script. `TestTheKnownIssuesAreThoseWithAScript` then failed in every run, in the lanes system and timed. So a change to the docs alone can fail CI.
 
-`memory/starved-node-stays-in-limit` is now that script. It makes the load under which the bug was seen, but has not yet shown it: it saw 161 to 169 MiB of 192 in three runs.
+`memory/starved-node-stays-in-limit` is now that script. It makes the load under which the bug was seen, but has not yet shown it: it saw 161 to 171 MiB of 192 in eight runs.
 With two and four times the busy loops it saw 173 to 182 MiB, and took two to four times as long, so those were not kept. It reports the bug as not shown, which fails nothing.
 
 ## Shared helpers
