@@ -51,15 +51,18 @@ fence, a no-break space, and an empty value. The last was an empty file, which s
 
 `packaging/check` passed.
 
-`packaging/check-upgrade` from 0.6.0 **did not finish**. Its six emulated machines had two cores, which other work shared.
+`packaging/check-upgrade` from 0.6.0 **passed at the third try**. In the first two, its six emulated machines had two cores, which other work shared.
 
 1. The first run failed while it was still deploying 0.6.0, with `http2: client connection lost` from an origin. Tests ran on the same cores, so
    starvation is the likely cause, which was not proven.
 2. The second, with the package of 43736964, was stopped for lack of time after 38 minutes, with no failure. It had upgraded both origins, one host
    and the witness. After each, the three guests went on, both hosts attached by name and by tag, `images --check` passed, and both releases'
    commands moved a tag. It had not come to its comparison of the guests' bytes, its crash of a node, or its new host.
+3. The third had six cores and the package of af18cd10, and passed in 26 minutes. Its three guests made 4,798 writes and 9,596 reads with no error.
+
+`.ci/run kubelet` passed at 29c03417, which has the changed manifest.
 
 ## Not tried
 
-KVM, a real kubelet with the changed manifest, Amazon's S3, a resume by an ordinary user, libvirt, the arm64 package beyond building it, and the
+KVM, Amazon's S3, a resume by an ordinary user, libvirt, the arm64 package beyond building it, and the
 README's full run of the tests, whose stated time was not measured again.
