@@ -65,3 +65,7 @@ The guest's kernel is now told a speed, and keeps time by the HPET. Its loader a
 QEMU, the loader or the kernel had stopped. The script's limit of 90 s stays. The other guests of the tests still measure their own clocks.
 
 Reading found no lost wake-up in the node's pool of workers, and no script of the lane that stops another's process.
+
+## A likely cause
+
+A guest with two processors later showed [one whose timer had stopped early in its boot](N3801-an-emulated-processor-stops-ticking.md). With one processor, that would be silent. The example's guest now keeps its timer periodic. This is still not proved.

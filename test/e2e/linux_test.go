@@ -20,7 +20,8 @@ import (
 )
 
 // kernelOptions keeps a guest from cmpxchg16b. QEMU 7.2 may leave garbage in the flags after it, and an interrupt just then is fatal (N3900).
-const kernelOptions = "console=ttyS0 quiet panic=-1 no_timer_check clearcpuid=cx16"
+// It also keeps the timer periodic, since an emulated processor that misses a one-shot interrupt never ticks again (N3801).
+const kernelOptions = "console=ttyS0 quiet panic=-1 no_timer_check clearcpuid=cx16 nohz=off highres=off"
 
 // linux is a real guest under QEMU's emulation, with a shell on its serial port.
 type linux struct {
